@@ -13,6 +13,7 @@ use ordercast_wire::event::NoticeReason;
 use crate::format::status::{Counters, Event};
 use crate::transport::batch_pacer::BatchPacer;
 use crate::transport::context::Context;
+use crate::transport::detector_clock::DetectorClock;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{ClientKey, Config, InputDeferral, Output, Settings, Time, Tuning};
@@ -71,6 +72,7 @@ pub(crate) struct Environment {
     counters: Counters,
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
+    detector_clock: DetectorClock,
     path_monitor: PathMonitor,
     batch_pacer: BatchPacer,
 }
@@ -96,6 +98,7 @@ impl Default for Environment {
             counters,
             random: fastrand::Rng::with_seed(0),
             retransmission_limit,
+            detector_clock: DetectorClock::default(),
             path_monitor: PathMonitor::default(),
             batch_pacer: BatchPacer::default(),
         }
@@ -113,6 +116,7 @@ impl Environment {
             config: &self.config,
             output: &mut self.output,
             counters: &mut self.counters,
+            detector_clock: &mut self.detector_clock,
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
             path_monitor: &mut self.path_monitor,

@@ -84,8 +84,6 @@ impl Timeouts {
     pub const CLUSTER_LAG_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// It doubles with each failure.
     pub const MIN_RESUMPTION_BACKOFF: Timeout = Timeout::from_millis(20);
-    /// After a stall of the ring, how long the stall does not count toward `removal_timeout`.
-    pub const REMOVAL_GRACE_PERIOD: Timeout = Timeout::from_millis(1000);
     /// How long the leader holds a change for others that are imminent.
     pub const MAX_CHANGE_HOLD: Timeout = Timeout::from_millis(50);
     pub const MAX_RESUMPTION_HOLD: Timeout = Timeout::from_millis(300);
@@ -112,7 +110,7 @@ impl Timeouts {
 
 /// The ring.
 impl Timeouts {
-    /// A gap between two visits of this plus three rotations restarts an upstream's timers.
+    /// A gap between two visits of this plus three rotations is a stall, which the detector clock omits.
     pub const MIN_RING_STALL: Timeout = Timeout::from_millis(50);
     /// How long the leader keeps an idle token.
     pub const IDLE_HOLD: Timeout = Timeout::from_millis(25);

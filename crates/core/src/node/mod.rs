@@ -36,6 +36,7 @@ use crate::node::stop::{ClusterStopError, Stop};
 use crate::replica::{Replica, Upstream, estimate_voter_wait};
 use crate::transport::batch_pacer::BatchPacer;
 use crate::transport::context::Context;
+use crate::transport::detector_clock::DetectorClock;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{
@@ -60,6 +61,7 @@ pub struct Node {
     counters: Counters,
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
+    detector_clock: DetectorClock,
     path_monitor: PathMonitor,
     batch_pacer: BatchPacer,
     /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
@@ -89,6 +91,7 @@ impl Node {
             counters: Counters::default(),
             random,
             retransmission_limit: RetransmissionLimit::default(),
+            detector_clock: DetectorClock::default(),
             path_monitor: PathMonitor::default(),
             batch_pacer: BatchPacer::default(),
             paused: Duration::ZERO,
@@ -121,6 +124,7 @@ impl Node {
             config: &self.config,
             output,
             counters: &mut self.counters,
+            detector_clock: &mut self.detector_clock,
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
             path_monitor: &mut self.path_monitor,

@@ -273,7 +273,7 @@ impl Follower {
         }
     }
 
-    fn build_report(&mut self, context: &Context) -> FeedReport {
+    fn build_report(&mut self, context: &mut Context) -> FeedReport {
         let FeedStatus { conditions, visit_count, .. } = &self.status;
         self.assessed_visit_count = Some(*visit_count);
         FeedReport {

@@ -362,7 +362,7 @@ impl Member {
     }
 
     /// Adds this member's requests for changes of state to the token. The leader writes those that are due.
-    fn take_control_records(&mut self, context: &Context, conditions: &RingConditions) -> Vec<ControlRecord> {
+    fn take_control_records(&mut self, context: &mut Context, conditions: &RingConditions) -> Vec<ControlRecord> {
         let change_requests = &mut self.circulation.get_token_mut().change_requests;
         change_requests.merge(self.upstream.assess_daemons(context, conditions));
         let mut records = self.upstream.take_control_records(context.now);

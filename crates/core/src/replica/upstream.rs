@@ -67,6 +67,7 @@ impl Upstream {
         mut replicated: ReplicatedState,
         exchange: PayloadExchange,
     ) -> Self {
+        context.detector_clock.begin_visits(context.now);
         let mut progress_tracker = std::mem::take(&mut replicated.progress_tracker);
         progress_tracker.update_progress(context.now, &replicated.sequencer);
         let mut upstream = Self {
@@ -414,7 +415,10 @@ impl Upstream {
         records
     }
 
-    pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
+    /// Runs each time that the ring has made progress.
+    pub(super) fn assess_daemons(&mut self, context: &mut Context, conditions: &RingConditions) -> ChangeRequests {
+        let normal_interval = context.get_duration(Timeouts::STATUS_INTERVAL);
+        context.detector_clock.record_visit(context.now, normal_interval, conditions.get_max_visit_interval(context));
         let min_limit = self.streams.get_timer_factor() * context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
         let conditions = &RingConditions { silence_limit: conditions.silence_limit.max(min_limit), ..*conditions };
         let mut requests = self.leaf_detector.assess_daemons(

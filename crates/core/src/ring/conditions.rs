@@ -55,7 +55,11 @@ impl RingConditions {
 
     /// Whether something that follows each visit of the token is overdue after `delay`.
     pub fn is_stall(&self, context: &Context, delay: Duration) -> bool {
-        delay > context.get_duration(Timeouts::MIN_RING_STALL) + 3 * self.rotation_time
+        delay > self.get_max_visit_interval(context)
+    }
+
+    pub fn get_max_visit_interval(&self, context: &Context) -> Duration {
+        context.get_duration(Timeouts::MIN_RING_STALL) + 3 * self.rotation_time
     }
 
     /// The time without activity after which a member starts a reformation.

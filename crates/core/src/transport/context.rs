@@ -8,6 +8,7 @@ use crate::format::lease_duration::get_max_lease_duration;
 use crate::format::status::Counters;
 use crate::format::timeouts::{Timeout, Timeouts};
 use crate::transport::batch_pacer::BatchPacer;
+use crate::transport::detector_clock::DetectorClock;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{Config, InputDeferral, Output, Time};
@@ -25,6 +26,7 @@ pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub output: &'a mut dyn Output,
     pub counters: &'a mut Counters,
+    pub detector_clock: &'a mut DetectorClock,
     pub random: &'a mut fastrand::Rng,
     pub retransmission_limit: &'a mut RetransmissionLimit,
     pub path_monitor: &'a mut PathMonitor,

@@ -178,10 +178,12 @@ fn failed_daemon_is_suspended_although_a_throttled_member_keeps_stalling_the_rin
     }
 }
 
-/// Raises the delay of a leaf's datagrams to `max_delay`, in steps that are too small for a silence, and returns whether the
+/// Raises the delay of a leaf's datagrams to `max_delay`, in steps that are too small for a silence, and asserts that the
 /// leaf is suspended within 10 s of the last. A ring member is throttled meanwhile, and no non-voter can replace it.
-fn is_late_leaf_suspended_during_stalls(max_delay: Duration) -> bool {
-    let mut parameters = Parameters { configured_host_count: 3, ..disable_followers(build_ring_parameters(6, 3)) };
+fn assert_suspension_during_stalls(seed: u64, max_delay: Duration) {
+    println!("seed = {seed}");
+    let mut parameters =
+        Parameters { seed, configured_host_count: 3, ..disable_followers(build_ring_parameters(6, 3)) };
     (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 50, MILLISECOND / 200);
     let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(12) };
     let LoadedCluster { mut simulation, ring, leaves, .. } = LoadedCluster::start_workload(parameters, workload);
@@ -194,21 +196,20 @@ fn is_late_leaf_suspended_during_stalls(max_delay: Duration) -> bool {
         simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, delay)]));
         simulation.run_for(4 * step);
     }
-    simulation.run_for(10 * SECOND);
     let name = get_host_name(leaf);
-    (simulation.cluster.events.iter())
-        .any(|each| matches!(&each.event, Event::Suspension { daemon, .. } if *daemon == name))
+    simulation.wait_until("the late leaf is suspended", 10 * SECOND, |cluster| {
+        cluster.events.iter().any(|each| matches!(&each.event, Event::Suspension { daemon, .. } if *daemon == name))
+    });
 }
 
 /// Bug 1620.
 #[test]
 fn leaf_with_a_long_lag_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
-    assert!(is_late_leaf_suspended_during_stalls(1500 * MILLISECOND), "the late leaf stays active");
+    (0..7).for_each(|seed| assert_suspension_during_stalls(seed, 1500 * MILLISECOND));
 }
 
 /// Bug 1620.
 #[test]
-#[should_panic(expected = "the late leaf stays active")]
 fn leaf_with_a_short_lag_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
-    assert!(is_late_leaf_suspended_during_stalls(200 * MILLISECOND), "the late leaf stays active");
+    (0..7).for_each(|seed| assert_suspension_during_stalls(seed, 200 * MILLISECOND));
 }

@@ -26,7 +26,6 @@ pub(crate) struct LeafFailureDetector {
     pub progress_tracker: ProgressTracker,
     tick_at: Time,
     retention_limiter: RetentionLimiter,
-    visited_at: Time,
     /// The last visit with a quorum that did not depend on stopping daemons.
     quorum_at: Option<Time>,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
@@ -43,7 +42,6 @@ impl LeafFailureDetector {
             progress_tracker,
             tick_at: now,
             retention_limiter: RetentionLimiter::default(),
-            visited_at: now,
             quorum_at: None,
             link_busy_until: now,
             many_lagging_until: now,
@@ -100,8 +98,10 @@ impl LeafFailureDetector {
         for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.delivery_state.is_behind()
-                || stream.channel.heard_at.is_none()
-                || stream.get_silence(now) >= context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY)
+                || stream
+                    .channel
+                    .heard_at
+                    .is_none_or(|heard_at| now - heard_at >= context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY))
             {
                 stream.channel.send_heartbeat(context);
             }
@@ -140,12 +140,6 @@ impl LeafFailureDetector {
     ) -> ChangeRequests {
         let now = context.now;
         self.detect_bursts(context, streams, conditions);
-        // After a stall of the ring, this member may be the one that was cut off.
-        let visited_at = std::mem::replace(&mut self.visited_at, now);
-        let has_stalled = conditions.is_stall(context, now - visited_at);
-        if has_stalled {
-            self.progress_tracker.record_ring_stall(context, visited_at);
-        }
         // A stop would otherwise wait for a whole catch-up, and could still interrupt the quorum after that.
         if sequencer.has_running_quorum() || (sequencer.has_quorum && self.quorum_at.is_none()) {
             self.quorum_at = Some(now);
@@ -169,13 +163,6 @@ impl LeafFailureDetector {
         let cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
-            if has_stalled {
-                stream.record_ring_stall(
-                    now,
-                    now - visited_at,
-                    sequencer.suspended_daemons.contains(stream.attachment.slot),
-                );
-            }
             let slot = stream.attachment.slot;
             stream.are_records_lost =
                 stream.channel.receiver.estimate_gap_age(context) > MAX_LAG_LIMIT_COUNT * conditions.silence_limit;
@@ -225,7 +212,7 @@ impl LeafFailureDetector {
         let slot = stream.attachment.slot;
         sequencer.suspended_daemons.contains(slot)
             && stream.channel.delivery_state.is_behind()
-            && stream.get_silence(context.now) < context.get_duration(Timeouts::NORMAL_LAG)
+            && stream.get_silence(context) < context.get_duration(Timeouts::NORMAL_LAG)
             && self.progress_tracker.get_stall_time(context, slot) < context.get_duration(Timeouts::MAX_SILENCE_LIMIT)
     }
 
@@ -236,7 +223,7 @@ impl LeafFailureDetector {
         for stream in
             streams.as_slice().iter().filter(|each| !sequencer.suspended_daemons.contains(each.attachment.slot))
         {
-            let delay = stream.get_lag(now).saturating_sub(2 * stream.channel.sender.round_trip.get_min());
+            let delay = stream.get_lag(context).saturating_sub(2 * stream.channel.sender.round_trip.get_min());
             let peak_delay = stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
             load.daemon_count += 1;
             load.delays.add_daemon(context.measure_queue_delay(delay));
@@ -244,7 +231,7 @@ impl LeafFailureDetector {
                 load.critical_delay.max(context.measure_queue_delay(get_flood_delay(context, stream, delay)));
             load.total_peak_delay_us = load.total_peak_delay_us.saturating_add(peak_delay.as_micros() as u32);
             load.is_delivery_behind |= stream.channel.delivery_state == DeliveryState::BehindWithBulk
-                && stream.get_silence(now) < context.get_duration(Timeouts::NORMAL_LAG);
+                && stream.get_silence(context) < context.get_duration(Timeouts::NORMAL_LAG);
         }
         load
     }

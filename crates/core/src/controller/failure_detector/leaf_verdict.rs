@@ -83,15 +83,15 @@ pub(super) fn assess_active_leaf(
     let silence_limit = conditions
         .compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect)
         .max(stream.silence_history.get_min_limit(context));
-    // A replica that has just lost its role for a fault has already delayed the others. The reformation for a further
-    // member restarts its late period.
+    // A replica that has just lost its role for a fault has already delayed the others.
     let is_recurring = daemon.failure_count > 0
         && daemon.replica_position > 0
         && now - stream.opened_at < 2 * context.get_duration(Timeouts::NEW_PATH_AGE);
     // Lost records take their acknowledgements along, so they can make a leaf late before `are_records_lost` holds.
     let has_gap = stream.are_records_lost
         || stream.channel.receiver.estimate_gap_age(context) > late_time / 2
-        || (now - stream.progress_at >= late_time && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
+        || (context.measure_detector_time(stream.progress_at) >= late_time
+            && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
     // The late period excuses a brief stall. Behind a full link, the backlog of safe messages only grows meanwhile.
     let period_divisor = match () {
         _ if stream.channel.is_transferring_slowly(context) => 3,
@@ -102,7 +102,7 @@ pub(super) fn assess_active_leaf(
         && (is_suspension_useful(sequencer, stream, congestion)
             || stream.are_records_lost
             || (is_recurring && has_gap)
-            || stream.get_lag(now) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit)
+            || stream.get_lag(context) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit)
         && !sequencer.is_only_successor(stream.attachment.slot);
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
@@ -117,12 +117,12 @@ pub(super) fn assess_active_leaf(
 
 /// Returns how long the daemon has left data or heartbeats unanswered, and adds that to its history.
 fn measure_silence(context: &Context, stream: &mut DaemonStream, is_link_busy: bool) -> Duration {
-    let (now, heard_at) = (context.now, stream.channel.heard_at);
+    let heard_at = stream.channel.heard_at;
     // An idle leaf has less than the limit to answer a heartbeat, because no message waits for it meanwhile.
-    let mut silence = stream.get_silence(now).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
+    let mut silence = stream.get_silence(context).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
     if let Some(since) = stream.channel.sender.get_unanswered_since() {
         let since = if is_link_busy { since.max(heard_at.unwrap_or_default()) } else { since };
-        silence = silence.max(now - since.max(stream.timers_started_at));
+        silence = silence.max(context.measure_detector_time(since));
     }
     stream.silence_history.record_sample(context, heard_at, silence);
     silence
@@ -130,7 +130,7 @@ fn measure_silence(context: &Context, stream: &mut DaemonStream, is_link_busy: b
 
 /// Whether an item has waited for over `threshold` since the last call, or a record of the daemon does.
 fn check_lateness(context: &Context, stream: &mut DaemonStream, threshold: Duration) -> bool {
-    stream.take_max_delay(context.now) > threshold
+    stream.take_max_delay(context) > threshold
         || stream.channel.receiver.estimate_gap_age(context)
             > threshold + context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
 }
@@ -143,8 +143,11 @@ fn update_late_period(context: &Context, stream: &mut DaemonStream, threshold: D
     }
     // While the losses continue, only chance separates the slow repairs.
     let max_gap = context.get_duration(Timeouts::MAX_LATE_GAP) * if has_lost_data(context, stream) { 2 } else { 1 };
-    stream.late_period.take_if(|period| now - period.end > max_gap);
-    stream.late_period.as_ref().map_or(Duration::ZERO, |period| period.end - period.start)
+    stream.late_period.take_if(|period| context.measure_detector_time(period.end) > max_gap);
+    stream
+        .late_period
+        .as_ref()
+        .map_or(Duration::ZERO, |period| context.detector_clock.measure_interval(period.start, period.end))
 }
 
 /// `stall_time` is the time since the daemon's last progress, or since its suspension.
@@ -176,7 +179,8 @@ pub(super) fn assess_suspended_daemon(
     let is_needed = !sequencer.has_running_quorum() || sequencer.is_only_successor(stream.attachment.slot);
     // An upstream's brief wait for a push gives a current stream a backlog, which is no fault of the daemon.
     let is_current = stream.is_current(now, Duration::MAX)
-        || (stream.healthy_since.is_some() && stream.get_lag(now) < context.get_duration(Timeouts::MAX_BACKLOG_LAG));
+        || (stream.healthy_since.is_some()
+            && stream.get_lag(context) < context.get_duration(Timeouts::MAX_BACKLOG_LAG));
     if is_answering && (!is_late || is_needed) && is_current {
         let backoff = context.get_duration(Timeouts::MIN_RESUMPTION_BACKOFF) * (1 << failure_count);
         let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || is_needed;

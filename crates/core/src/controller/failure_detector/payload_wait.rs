@@ -34,7 +34,7 @@ pub(super) fn assess_payload_wait(
     let suspend = |reason| Some(LeafVerdict::Due(StateChange::Suspend(reason)));
     let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, false);
     let is_silent = !stream.is_local
-        && stream.get_silence(now) > context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + silence_limit;
+        && stream.get_silence(context) > context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + silence_limit;
     // Until the daemon answers, the stream can wait for a payload that an earlier upstream has delivered.
     let wait = stream.get_awaited_payload().filter(|_| stream.channel.heard_at.is_some() && !is_silent);
     if !sequencer.waiting_daemons.contains(slot) {
@@ -44,12 +44,12 @@ pub(super) fn assess_payload_wait(
             false => MAX_ACTIVE_WAIT_COUNT * conditions.silence_limit,
         };
         return match wait? {
-            _ if stream.get_payload_wait(now) > max_wait => suspend(SuspensionReason::PayloadUnavailable),
+            _ if stream.get_payload_wait(context) > max_wait => suspend(SuspensionReason::PayloadUnavailable),
             _ => is_suspended.then_some(LeafVerdict::Unchanged),
         };
     }
     let is_expired = stall_time > MAX_WAIT_COUNT * context.config.settings.removal_timeout;
-    let is_stalled = stream.get_lag(now).min(stream.measure_stall_time(now)).min(stall_time)
+    let is_stalled = stream.get_lag(context).min(stream.measure_stall_time(context)).min(stall_time)
         > MAX_STALL_COUNT * conditions.silence_limit;
     match wait {
         _ if is_silent => suspend(SuspensionReason::Silent),
@@ -86,6 +86,6 @@ pub(super) fn assess_catch_up(
 pub(super) fn plan_move(context: &Context, sequencer: &Sequencer, stream: &DaemonStream) -> Option<ControlRecord> {
     let is_due = !stream.is_local
         && sequencer.waiting_daemons.contains(stream.attachment.slot)
-        && stream.get_payload_wait(context.now) > context.config.settings.removal_timeout / 4;
+        && stream.get_payload_wait(context) > context.config.settings.removal_timeout / 4;
     is_due.then(|| ControlRecord::Reattach(stream.attachment, sequencer.select_next_upstream(stream.attachment.slot)))
 }

@@ -6,7 +6,6 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
-use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -41,17 +40,11 @@ struct Progress {
     position: Observation,
     /// How long `ack_count` had been unchanged before `ack_count.since`, according to this replica's snapshot.
     inherited_time: Duration,
-    /// How long the ring has stalled since `ack_count.since`. No acknowledgement can be ordered meanwhile.
-    ring_stall_time: Duration,
-    /// How long the ring has stalled since `position.since`.
-    position_stall_time: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct ProgressTracker {
     progress: HashMap<Slot, Progress>,
-    /// Until then `ring_stall_time` does not count, so that a daemon that has returned during a stall can show that.
-    grace_until: Time,
 }
 
 impl ProgressTracker {
@@ -66,26 +59,16 @@ impl ProgressTracker {
     }
 
     /// Returns for how long each suspended daemon has acknowledged nothing to a working ring.
-    pub fn list_stall_times(&mut self, now: Time, sequencer: &Sequencer) -> Vec<(Slot, Duration)> {
-        self.update_progress(now, sequencer);
-        let compute_stall_time = |progress: &Progress| {
-            (now - progress.ack_count.since + progress.inherited_time).saturating_sub(progress.ring_stall_time)
-        };
+    pub fn list_stall_times(&mut self, context: &Context, sequencer: &Sequencer) -> Vec<(Slot, Duration)> {
+        self.update_progress(context.now, sequencer);
+        let compute_stall_time =
+            |progress: &Progress| context.measure_detector_time(progress.ack_count.since) + progress.inherited_time;
         let slots = sequencer.suspended_daemons.iterate_slots();
         slots.map(|slot| (slot, compute_stall_time(&self.progress[&slot]))).collect()
     }
 
     pub fn clear_progress(&mut self) {
         self.progress.clear();
-    }
-
-    /// Notes that the ring has made no progress from `started_at` until now.
-    pub fn record_ring_stall(&mut self, context: &Context, started_at: Time) {
-        self.grace_until = context.now + context.get_duration(Timeouts::REMOVAL_GRACE_PERIOD);
-        for progress in self.progress.values_mut() {
-            progress.ring_stall_time += context.now - started_at.max(progress.ack_count.since);
-            progress.position_stall_time += context.now - started_at.max(progress.position.since);
-        }
     }
 
     pub fn update_progress(&mut self, now: Time, sequencer: &Sequencer) {
@@ -104,24 +87,18 @@ impl ProgressTracker {
                 ack_count: Observation { value: daemon.ack_count, since: now },
                 position: Observation { value: position, since: now },
                 inherited_time: Duration::ZERO,
-                ring_stall_time: Duration::ZERO,
-                position_stall_time: Duration::ZERO,
             });
             if progress.ack_count.value != daemon.ack_count {
-                (progress.inherited_time, progress.ring_stall_time) = (Duration::ZERO, Duration::ZERO);
+                progress.inherited_time = Duration::ZERO;
             }
             progress.move_count += u32::from(progress.attachment_number.value != daemon.attachment_number);
             progress.attachment_number.update_value(now, daemon.attachment_number);
             progress.ack_count.update_value(now, daemon.ack_count);
-            let previous_since = progress.position.since;
             // In an idle cluster, a current daemon can only repeat its position.
             if position == sequencer.position {
                 progress.position = Observation { value: position, since: progress.ack_count.since };
             } else {
                 progress.position.update_value(now, position);
-            }
-            if progress.position.since != previous_since {
-                progress.position_stall_time = Duration::ZERO;
             }
         }
     }
@@ -131,11 +108,10 @@ impl ProgressTracker {
         self.progress.get(&slot).map_or(Duration::ZERO, |progress| {
             let Progress { attachment_number, ack_count, position, .. } = progress;
             // Each upstream starts at `position`, so a daemon could otherwise receive the same bytes indefinitely.
-            let timeout = context.config.settings.removal_timeout + progress.position_stall_time;
-            let is_repeating = attachment_number.since > position.since + timeout;
-            let own_time = context.now - if is_repeating { position.since } else { ack_count.since };
-            let excluded_time = progress.ring_stall_time * u32::from(context.now < self.grace_until);
-            (own_time + progress.inherited_time).saturating_sub(excluded_time)
+            let time_until_move = context.detector_clock.measure_interval(position.since, attachment_number.since);
+            let is_repeating = time_until_move > context.config.settings.removal_timeout;
+            let since = if is_repeating { position.since } else { ack_count.since };
+            context.measure_detector_time(since) + progress.inherited_time
         })
     }
 
@@ -150,7 +126,8 @@ impl ProgressTracker {
     ) -> bool {
         let Some(progress) = self.progress.get(&slot) else { return false };
         let [attachment_age, ack_age, position_age] =
-            [&progress.attachment_number, &progress.ack_count, &progress.position].map(|each| context.now - each.since);
+            [&progress.attachment_number, &progress.ack_count, &progress.position]
+                .map(|each| context.measure_detector_time(each.since));
         // The path from the first upstream may have caused the suspension, so slow progress does not count there.
         let is_first = progress.move_count == 0;
         let is_stalled = attachment_age > timeout

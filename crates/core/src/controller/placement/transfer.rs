@@ -40,7 +40,7 @@ pub(super) struct Snapshot {
 impl Snapshot {
     pub fn new(context: &Context, ring: &Ring, leader: &mut LeaderState) -> Self {
         let LeaderState { sequencer, store, applied_seq, entry_offset, list_new_voter_times, .. } = leader;
-        let stall_times = leader.progress_tracker.list_stall_times(context.now, sequencer);
+        let stall_times = leader.progress_tracker.list_stall_times(context, sequencer);
         let state = Bytes::from(sequencer.encode_snapshot());
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };

@@ -21,7 +21,6 @@ use crate::ring::{Ring, RingConditions};
 use crate::sequencer::{Feed, Sequencer};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
-use crate::transport::ring_stall::{compute_timer_start, get_silence_start};
 use crate::transport::silence_history::SilenceHistory;
 
 /// In silence limits: how long a follower may send no report, and how far it may lag.
@@ -53,10 +52,6 @@ pub(super) struct FollowerFeed {
     checkpoints: VecDeque<(u64, Time)>,
     /// An offset in the feed that the follower has not consumed, and since when it has been queued.
     offset_checkpoint: Option<(u64, Time)>,
-    /// No timeout counts the time before this.
-    timers_started_at: Time,
-    /// Likewise for the lag.
-    lag_started_at: Time,
 }
 
 impl FollowerFeed {
@@ -80,12 +75,15 @@ impl FollowerFeed {
             reported_lag: Duration::ZERO,
             checkpoints: VecDeque::new(),
             offset_checkpoint: None,
-            timers_started_at: now,
-            lag_started_at: now,
         }
     }
 
-    pub fn receive_messages(&mut self, now: Time, control_records: &mut ControlRecords) -> Result<(), Malformed> {
+    pub fn receive_messages(
+        &mut self,
+        context: &Context,
+        control_records: &mut ControlRecords,
+    ) -> Result<(), Malformed> {
+        let now = context.now;
         while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
             match decode_message(frame)? {
                 UpMessage::Follow(seq) => self.sent_seq = Some(seq),
@@ -95,7 +93,7 @@ impl FollowerFeed {
                 }
                 UpMessage::Report(report) => {
                     self.checkpoints.drain(..self.checkpoints.partition_point(|&(seq, _)| seq <= report.applied_seq));
-                    (self.report, self.reported_at, self.reported_lag) = (report, Some(now), self.get_lag(now));
+                    (self.report, self.reported_at, self.reported_lag) = (report, Some(now), self.get_lag(context));
                 }
             }
             self.channel.consume(now, frame.len());
@@ -168,19 +166,12 @@ impl FollowerFeed {
             || context.check_deadline(sent_at + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL))
     }
 
-    pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration) {
-        let silent_since = get_silence_start(now, &self.channel, self.opened_at);
-        self.timers_started_at = compute_timer_start(now, stall_time, silent_since, self.timers_started_at);
-        let lagging_since = self.checkpoints.front().map_or(now, |&(_, since)| since);
-        self.lag_started_at = compute_timer_start(now, stall_time, lagging_since, self.lag_started_at);
-    }
-
     fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {
-        context.now - time.unwrap_or_default().max(self.timers_started_at)
+        context.measure_detector_time(time.unwrap_or(self.opened_at))
     }
 
-    fn get_lag(&self, now: Time) -> Duration {
-        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| now - since.max(self.lag_started_at))
+    fn get_lag(&self, context: &Context) -> Duration {
+        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| context.measure_detector_time(since))
     }
 
     /// How long the follower has left data unanswered. A status is always due soon.
@@ -224,8 +215,8 @@ impl FollowerFeed {
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
         // A report answers a status, which a stalled feed does not deliver.
         let report_age = self.get_age(context, self.reported_at);
-        let is_stalled =
-            self.reported_at.is_some() && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
+        let is_stalled = self.reported_at.is_some()
+            && self.offset_checkpoint.is_some_and(|(_, since)| context.measure_detector_time(since) > limit);
         let change = match () {
             _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
             _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
@@ -236,7 +227,7 @@ impl FollowerFeed {
             }
             _ if self.is_entry_missing
                 || report_age > max_lag
-                || (self.get_lag(context.now) > max_lag && !are_many_lagging) =>
+                || (self.get_lag(context) > max_lag && !are_many_lagging) =>
             {
                 StateChange::Demote(DemotionReason::Lagging)
             }

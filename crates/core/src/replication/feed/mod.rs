@@ -108,7 +108,6 @@ pub(crate) struct Feeds {
     is_relay: bool,
     /// Those of all present followers.
     feed_numbers: Vec<u64>,
-    assessed_at: Time,
 }
 
 impl Feeds {
@@ -140,7 +139,7 @@ impl Feeds {
 
     pub fn receive_messages(&mut self, context: &mut Context) {
         for feed in &mut self.feeds {
-            if feed.receive_messages(context.now, &mut self.control_records) == Err(Malformed) {
+            if feed.receive_messages(context, &mut self.control_records) == Err(Malformed) {
                 context.counters.malformed_datagram_count += 1;
             }
             feed.records.discard_records_before(self.epoch);
@@ -227,13 +226,8 @@ impl Feeds {
         conditions: &RingConditions,
         is_link_busy: bool,
     ) -> ChangeRequests {
-        let elapsed = context.now - std::mem::replace(&mut self.assessed_at, context.now);
-        let has_stalled = conditions.is_stall(context, elapsed);
         let mut requests = ChangeRequests::default();
         for feed in &mut self.feeds {
-            if has_stalled {
-                feed.record_ring_stall(context.now, elapsed);
-            }
             requests.merge(feed.assess_follower(context, sequencer, conditions, is_link_busy));
         }
         requests

@@ -15,7 +15,6 @@ use crate::format::record::Attachment;
 use crate::sequencer::Sequencer;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
-use crate::transport::ring_stall::{compute_timer_start, get_silence_start};
 use crate::transport::silence_history::SilenceHistory;
 
 /// Stored items that one catch-up step examines.
@@ -96,15 +95,11 @@ pub(crate) struct DaemonStream {
     pub reported_position: u64,
     /// The channel's acknowledged offset at this member's last report.
     reported_offset: u64,
-    /// When `acked_position` last passed an item, or the timers restarted.
+    /// When `acked_position` last passed an item.
     pub progress_at: Time,
     pub opened_at: Time,
     /// When it last lacked a payload, or was opened.
     blocked_at: Time,
-    /// No timeout counts the time before this.
-    pub timers_started_at: Time,
-    /// Likewise for those of the oldest item: its lag, its lateness and its wait for a payload.
-    lag_started_at: Time,
     peak_delay: PeakDelay,
     /// The longest time by which a checkpoint was overdue, since the last [`Self::take_max_delay`].
     max_delay: Duration,
@@ -145,8 +140,6 @@ impl DaemonStream {
             progress_at: now,
             opened_at: now,
             blocked_at: now,
-            timers_started_at: now,
-            lag_started_at: now,
             peak_delay: PeakDelay::default(),
             max_delay: Duration::ZERO,
             silence_history: SilenceHistory::default(),
@@ -205,7 +198,8 @@ impl DaemonStream {
 
     /// Translates the channel's consumed offset into a position. `last_position` is the sequencer's.
     #[inline]
-    pub(super) fn update_acked_position(&mut self, now: Time, last_position: u64) {
+    pub(super) fn update_acked_position(&mut self, context: &Context, last_position: u64) {
+        let now = context.now;
         if let Some(backlog) = &mut self.backlog {
             backlog.update_age(now, last_position);
         }
@@ -228,8 +222,8 @@ impl DaemonStream {
             self.checkpoints.front().filter(|checkpoint| checkpoint.offset <= sender.consumed_offset)
         {
             self.acked_position = self.acked_position.max(checkpoint.position);
-            self.peak_delay.record_delay(now, now - checkpoint.created_at.max(self.timers_started_at));
-            self.max_delay = self.max_delay.max(now - checkpoint.due_at.max(self.lag_started_at));
+            self.peak_delay.record_delay(now, context.measure_detector_time(checkpoint.created_at));
+            self.max_delay = self.max_delay.max(context.measure_detector_time(checkpoint.due_at));
             self.progress_at = now;
             self.checkpoints.pop_front();
         }
@@ -251,38 +245,23 @@ impl DaemonStream {
     }
 
     /// How long the next item has lacked its payload.
-    pub fn get_payload_wait(&self, now: Time) -> Duration {
-        self.get_awaited_payload().map_or(Duration::ZERO, |awaited| now - awaited.since.max(self.lag_started_at))
+    pub fn get_payload_wait(&self, context: &Context) -> Duration {
+        self.get_awaited_payload().map_or(Duration::ZERO, |awaited| context.measure_detector_time(awaited.since))
     }
 
     /// How long the daemon has acknowledged nothing, although no payload was missing.
-    pub fn measure_stall_time(&self, now: Time) -> Duration {
-        now - self.progress_at.max(self.blocked_at)
-    }
-
-    fn get_oldest_checkpoint_time(&self, now: Time) -> Time {
-        self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at)
+    pub fn measure_stall_time(&self, context: &Context) -> Duration {
+        context.measure_detector_time(self.progress_at.max(self.blocked_at))
     }
 
     fn get_oldest_item_time(&self, now: Time) -> Time {
-        let oldest_checkpoint = self.get_oldest_checkpoint_time(now);
+        let oldest_checkpoint = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at);
         self.backlog.map_or(oldest_checkpoint, |backlog| backlog.since.min(oldest_checkpoint))
     }
 
-    /// Restarts the timers after a stall of `stall_time`, or only omits it. A suspended daemon's backlog is no sign of a fault.
-    pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration, is_suspended: bool) {
-        let silent_since = if self.is_local { now } else { get_silence_start(now, &self.channel, self.opened_at) };
-        self.timers_started_at = compute_timer_start(now, stall_time, silent_since, self.timers_started_at);
-        let lagging_since =
-            if is_suspended { self.get_oldest_checkpoint_time(now) } else { self.get_oldest_item_time(now) };
-        self.lag_started_at = compute_timer_start(now, stall_time, lagging_since, self.lag_started_at);
-        self.late_period = (self.late_period.take().filter(|_| self.lag_started_at < now))
-            .map(|period| period.start + stall_time..period.end + stall_time);
-    }
-
     /// The age of the oldest item that the daemon has not acknowledged.
-    pub fn get_lag(&self, now: Time) -> Duration {
-        now - self.get_oldest_item_time(now).max(self.lag_started_at)
+    pub fn get_lag(&self, context: &Context) -> Duration {
+        context.measure_detector_time(self.get_oldest_item_time(context.now))
     }
 
     /// Whether no unacknowledged item is older than `MAX_LOW_LAG`. The items that precede this stream count from its
@@ -292,9 +271,9 @@ impl DaemonStream {
     }
 
     /// Returns the longest time that an item has been overdue since the last call. A wait for a payload does not count.
-    pub fn take_max_delay(&mut self, now: Time) -> Duration {
-        let due_at = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.due_at.max(self.lag_started_at));
-        std::mem::take(&mut self.max_delay).max(now - due_at)
+    pub fn take_max_delay(&mut self, context: &Context) -> Duration {
+        let due_at = self.checkpoints.front().map_or(context.now, |checkpoint| checkpoint.due_at);
+        std::mem::take(&mut self.max_delay).max(context.measure_detector_time(due_at))
     }
 
     /// The longest recent acknowledgement delay.
@@ -302,8 +281,8 @@ impl DaemonStream {
         self.peak_delay.get_delay(now)
     }
 
-    pub fn get_silence(&self, now: Time) -> Duration {
-        now - self.channel.heard_at.unwrap_or_default().max(self.timers_started_at)
+    pub fn get_silence(&self, context: &Context) -> Duration {
+        context.measure_detector_time(self.channel.heard_at.unwrap_or(self.opened_at))
     }
 
     /// Whether the daemon has acknowledged everything but the items of the last `max_lag`. A new stream's old items

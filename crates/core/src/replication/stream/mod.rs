@@ -160,7 +160,7 @@ impl Streams {
             stream.meter.observe_items(context, sequencer.position, appended_position);
             stream.channel.is_quorum_lost = !sequencer.has_quorum || self.is_lease_lapsed;
             stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
-            stream.update_acked_position(context.now, sequencer.position);
+            stream.update_acked_position(context, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
             if stream.channel.watermark.is_suspended != 0 && stream.has_low_lag(context.now) {
                 stream.channel.watermark.is_suspended = Watermark::SUSPENDED_WITH_LOW_LAG;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_checker::End;
 use ordercast_core::status::{Event, RemovalReason, Role, State, SuspensionReason};
-use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, Simulation, StallPattern, get_host_name};
+use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, Parameters, Simulation, StallPattern, get_host_name};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
@@ -379,7 +379,12 @@ fn paused_holders_get_no_further_requests() {
 /// Bug 1620. Without pings, the throttled member stays on the ring, as it does if no daemon can replace it.
 #[test]
 fn recipient_without_its_payload_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
-    let mut parameters = build_replica_parameters();
+    (0..7).for_each(assert_payload_wait_ends_during_stalls);
+}
+
+fn assert_payload_wait_ends_during_stalls(seed: u64) {
+    println!("seed = {seed}");
+    let mut parameters = Parameters { seed, ..build_replica_parameters() };
     (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 50, MILLISECOND / 200);
     let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
     cluster.add_remote_recipient();
@@ -391,6 +396,9 @@ fn recipient_without_its_payload_is_suspended_although_a_throttled_member_keeps_
     // These sends keep the token rotating between the stalls.
     let busy_sender = cluster.connect_client(cluster.ring[0], "busy");
     for _ in 0..4000 {
+        if cluster.simulation.cluster.get_unconfirmed_count(cluster.sender.connection) == 0 {
+            return;
+        }
         assert!(cluster.simulation.cluster.send_message(busy_sender.connection, Service::Agreed, &["empty"], 10));
         cluster.run_for(MILLISECOND);
     }

@@ -5,6 +5,7 @@ use crate::format::descriptor::{Holders, PayloadId, PayloadRef};
 use crate::format::host_list::HostList;
 use crate::format::item_index::ItemIndex;
 use crate::format::record::ControlRecord;
+use crate::transcript::Environment;
 
 struct FreedPayloads;
 
@@ -49,12 +50,14 @@ impl DaemonStream {
 fn stream_stops_waiting_for_a_payload_that_the_previous_upstream_has_acknowledged() {
     let (mut sequencer, store) = build_sequencer_and_store();
     let (position, later_time) = (sequencer.position, Time(1000));
+    let mut environment = Environment::default();
+    environment.now = later_time;
     let mut stream = DaemonStream::new(Time(0), &sequencer, 0);
     stream.catch_up(Time(0), &store, &mut FreedPayloads);
-    assert_eq!(stream.get_payload_wait(later_time), later_time - Time(0));
+    assert_eq!(stream.get_payload_wait(&environment.create_context()), later_time - Time(0));
     sequencer.apply_control(ControlRecord::Acknowledge(vec![(0, position, position)]));
     stream.skip_acked_items(&sequencer);
     stream.catch_up(later_time, &store, &mut FreedPayloads);
-    assert_eq!(stream.get_payload_wait(later_time), Duration::ZERO);
+    assert_eq!(stream.get_payload_wait(&environment.create_context()), Duration::ZERO);
     assert!(stream.backlog.is_none());
 }
