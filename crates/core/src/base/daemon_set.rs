@@ -6,11 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::base::digest::Digest;
+
 /// A daemon's index in the sequencer's table. It is reused after the daemon's removal.
 pub(crate) type Slot = u16;
 
-/// The most that fits the size of a bitmap's pointer and the discriminant.
-const MAX_LISTED_SLOT_COUNT: usize = 11;
+/// They fill one vector register.
+const MAX_LISTED_SLOT_COUNT: usize = 8;
 /// Fills the end of a list. It exceeds every daemon's slot.
 const UNUSED_SLOT: Slot = Slot::MAX;
 
@@ -27,25 +29,28 @@ fn set_bit(words: &mut Words, slot: Slot) {
 }
 
 #[inline]
-fn iterate_list(slots: &[Slot]) -> impl Iterator<Item = Slot> + '_ {
-    slots.iter().copied().take_while(|&slot| slot != UNUSED_SLOT)
+fn iterate_bits(words: impl Iterator<Item = u64>) -> impl Iterator<Item = Slot> {
+    words.enumerate().flat_map(|(index, mut bits)| {
+        std::iter::from_fn(move || {
+            let slot = (bits != 0).then(|| 64 * index + bits.trailing_zeros() as usize)?;
+            bits &= bits - 1;
+            Some(slot as Slot)
+        })
+    })
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Slots {
-    /// Ascending.
-    List([Slot; MAX_LISTED_SLOT_COUNT]),
+pub(crate) struct DaemonSet {
+    /// Ascending. It is empty if there is a bitmap.
+    list: [Slot; MAX_LISTED_SLOT_COUNT],
     /// Copied on write.
-    Bitmap(Arc<[u64]>),
+    bitmap: Option<Arc<[u64]>>,
 }
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct DaemonSet(Slots);
 
 impl Default for DaemonSet {
     #[inline]
     fn default() -> Self {
-        Self(Slots::List([UNUSED_SLOT; MAX_LISTED_SLOT_COUNT]))
+        Self { list: [UNUSED_SLOT; MAX_LISTED_SLOT_COUNT], bitmap: None }
     }
 }
 
@@ -60,53 +65,54 @@ impl FromIterator<Slot> for DaemonSet {
 impl DaemonSet {
     #[inline]
     pub fn from_slot(slot: Slot) -> Self {
-        let mut slots = [UNUSED_SLOT; MAX_LISTED_SLOT_COUNT];
-        slots[0] = slot;
-        Self(Slots::List(slots))
+        let mut set = Self::default();
+        set.list[0] = slot;
+        set
+    }
+
+    #[inline]
+    fn iterate_list(&self) -> impl Iterator<Item = Slot> + '_ {
+        self.list.iter().copied().take_while(|&slot| slot != UNUSED_SLOT)
+    }
+
+    /// Returns the bitmap, or nothing for a list.
+    #[inline]
+    pub fn get_words(&self) -> &[u64] {
+        self.bitmap.as_deref().unwrap_or_default()
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        match &self.0 {
-            Slots::List(slots) => slots[0] == UNUSED_SLOT,
-            Slots::Bitmap(words) => words.iter().all(|&word| word == 0),
-        }
+        self.list[0] == UNUSED_SLOT && self.get_words().iter().all(|&word| word == 0)
     }
 
     #[inline]
     pub fn count_slots(&self) -> u32 {
-        match &self.0 {
-            Slots::List(slots) => slots.iter().map(|&slot| u32::from(slot != UNUSED_SLOT)).sum(),
-            Slots::Bitmap(words) => words.iter().map(|word| word.count_ones()).sum(),
-        }
+        self.iterate_list().count() as u32 + self.get_words().iter().map(|word| word.count_ones()).sum::<u32>()
     }
 
     /// Reads only the set's own bytes, and not its bitmap.
     #[inline]
     pub fn is_bitmap(&self) -> bool {
-        matches!(self.0, Slots::Bitmap(_))
+        self.bitmap.is_some()
     }
 
     #[inline]
     pub fn contains(&self, slot: Slot) -> bool {
-        match &self.0 {
-            // Without an early exit, this compiles to vector comparisons.
-            Slots::List(slots) => {
-                slots.iter().fold(false, |is_found, &each| is_found | (each == slot)) && slot != UNUSED_SLOT
-            }
-            Slots::Bitmap(words) => words.get(usize::from(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 != 0),
+        match &self.bitmap {
+            // Without an early exit, this compiles to one vector comparison.
+            None => self.list.iter().fold(false, |is_found, &each| is_found | (each == slot)) && slot != UNUSED_SLOT,
+            Some(words) => words.get(usize::from(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 != 0),
         }
     }
 
     #[inline]
     pub fn intersects(&self, other: &DaemonSet) -> bool {
-        match (&self.0, &other.0) {
+        match (&self.bitmap, &other.bitmap) {
             // The loop over `other` is predictable if the same set is compared with many.
-            (_, Slots::List(slots)) => iterate_list(slots).fold(false, |is_found, slot| is_found | self.contains(slot)),
-            (Slots::List(slots), _) => iterate_list(slots).any(|slot| other.contains(slot)),
-            (Slots::Bitmap(words), Slots::Bitmap(masks)) => {
-                words.iter().zip(&**masks).any(|(word, mask)| word & mask != 0)
-            }
+            (_, None) => other.iterate_list().fold(false, |is_found, slot| is_found | self.contains(slot)),
+            (None, _) => self.iterate_list().any(|slot| other.contains(slot)),
+            (Some(words), Some(masks)) => words.iter().zip(&**masks).any(|(word, mask)| word & mask != 0),
         }
     }
 
@@ -118,27 +124,29 @@ impl DaemonSet {
     }
 
     fn insert_new_slot(&mut self, slot: Slot) {
-        match &mut self.0 {
-            Slots::List(slots @ [.., UNUSED_SLOT]) => {
+        match self {
+            Self { list: list @ [.., UNUSED_SLOT], bitmap: None } => {
                 let mut carried_slot = slot;
-                slots
-                    .iter_mut()
-                    .for_each(|each| (*each, carried_slot) = (carried_slot.min(*each), carried_slot.max(*each)));
+                for each in list {
+                    (*each, carried_slot) = (carried_slot.min(*each), carried_slot.max(*each));
+                }
             }
-            Slots::Bitmap(words) if usize::from(slot / 64) < words.len() => {
+            Self { bitmap: Some(words), .. } if usize::from(slot / 64) < words.len() => {
                 Arc::make_mut(words)[usize::from(slot / 64)] |= 1 << (slot % 64)
             }
             _ => *self = Self::from_union([Cow::Borrowed(&*self), Cow::Owned(Self::from_slot(slot))].into_iter()),
         }
     }
 
+    /// A set that has shrunk to half of a list becomes one again.
     pub fn remove(&mut self, slot: Slot) {
         if !self.contains(slot) {
             return;
         }
-        match &mut self.0 {
-            Slots::List(_) => *self = self.iterate_slots().filter(|&each| each != slot).collect(),
-            Slots::Bitmap(words) => Arc::make_mut(words)[usize::from(slot / 64)] &= !(1 << (slot % 64)),
+        let is_small = self.count_slots() as usize <= MAX_LISTED_SLOT_COUNT / 2 + 1;
+        match &mut self.bitmap {
+            Some(words) if !is_small => Arc::make_mut(words)[usize::from(slot / 64)] &= !(1 << (slot % 64)),
+            _ => *self = self.iterate_slots().filter(|&each| each != slot).collect(),
         }
     }
 
@@ -147,13 +155,17 @@ impl DaemonSet {
         let Some(first) = sets.next() else { return Self::default() };
         let Some(second) = sets.next() else { return first.into_owned() };
         let mut words = Words::new();
-        [first, second].into_iter().chain(sets).for_each(|set| set.set_bits(&mut words));
-        Self(Slots::Bitmap(words[..].into()))
+        for set in [first, second].into_iter().chain(sets) {
+            words.resize(words.len().max(set.get_words().len()), 0);
+            words.iter_mut().zip(set.get_words()).for_each(|(word, set_word)| *word |= set_word);
+            set.iterate_list().for_each(|slot| set_bit(&mut words, slot));
+        }
+        Self { bitmap: Some(words[..].into()), ..Self::default() }
     }
 
     /// Removes the slots that `other` lacks.
     pub fn retain_all(&mut self, other: &DaemonSet) {
-        if let (Slots::Bitmap(words), Slots::Bitmap(masks)) = (&self.0, &other.0)
+        if let (Some(words), Some(masks)) = (&self.bitmap, &other.bitmap)
             && words.len() <= masks.len()
             && words.iter().zip(&**masks).all(|(word, mask)| word & !mask == 0)
         {
@@ -162,73 +174,26 @@ impl DaemonSet {
         *self = self.iterate_intersection(other).collect();
     }
 
-    /// Adds this set to the bitmap `words`.
-    #[inline]
-    fn set_bits(&self, words: &mut Words) {
-        match &self.0 {
-            Slots::List(slots) => iterate_list(slots).for_each(|slot| set_bit(words, slot)),
-            Slots::Bitmap(own_words) => {
-                words.resize(words.len().max(own_words.len()), 0);
-                words.iter_mut().zip(&**own_words).for_each(|(word, own_word)| *word |= own_word);
-            }
-        }
-    }
-
     /// Iterates in ascending order.
     #[inline]
     pub fn iterate_intersection<'a>(&'a self, other: &'a DaemonSet) -> impl Iterator<Item = Slot> + 'a {
-        let (mut listed_slots, filter, words, masks): (&[Slot], _, &[u64], &[u64]) = match (&self.0, &other.0) {
-            (Slots::List(slots), _) => (slots, other, &[], &[]),
-            (_, Slots::List(slots)) => (slots, self, &[], &[]),
-            (Slots::Bitmap(words), Slots::Bitmap(masks)) => (&[], self, words, masks),
-        };
-        let (mut bits, mut word_count) = (0, 0);
-        std::iter::from_fn(move || {
-            while let Some(&slot) = listed_slots.split_off_first().filter(|&&slot| slot != UNUSED_SLOT) {
-                if std::ptr::eq(self, other) || filter.contains(slot) {
-                    return Some(slot);
-                }
-            }
-            while bits == 0 {
-                bits = words.get(word_count)? & masks.get(word_count)?;
-                word_count += 1;
-            }
-            let slot = 64 * (word_count - 1) + bits.trailing_zeros() as usize;
-            bits &= bits - 1;
-            Some(slot as Slot)
-        })
+        let (listed, filter) = if self.is_bitmap() { (other, self) } else { (self, other) };
+        let listed_slots = listed.iterate_list().filter(|&slot| filter.contains(slot));
+        let words = self.get_words().iter().zip(other.get_words()).map(|(word, mask)| word & mask);
+        listed_slots.chain(iterate_bits(words))
     }
 
     #[inline]
     pub fn iterate_slots(&self) -> impl Iterator<Item = Slot> + '_ {
-        self.iterate_intersection(self)
+        self.iterate_list().chain(iterate_bits(self.get_words().iter().copied()))
     }
 
-    /// Like [`Self::iterate_slots`], in a third of the time.
+    /// Adds the representation, which is equal for sets that have had the same changes.
     #[inline]
-    pub fn visit_slots(&self, mut visit: impl FnMut(Slot)) {
-        match &self.0 {
-            Slots::List(slots) => iterate_list(slots).for_each(visit),
-            Slots::Bitmap(words) => {
-                for (first_slot, mut bits) in (0..).step_by(64).zip(words.iter().copied()) {
-                    while bits != 0 {
-                        visit((first_slot + bits.trailing_zeros()) as Slot);
-                        bits &= bits - 1;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Iterates over the representation, for a digest. It is equal for sets that have had the same changes.
-    #[inline]
-    pub fn iterate_words(&self) -> impl Iterator<Item = u64> + '_ {
-        let pack_slots = |slots: &[Slot]| slots.iter().rfold(0, |word, &slot| word << 16 | u64::from(slot));
-        let (packed_words, words): (_, &[u64]) = match &self.0 {
-            Slots::List(slots) => ([pack_slots(&slots[..4]), pack_slots(&slots[4..8]), pack_slots(&slots[8..])], &[]),
-            Slots::Bitmap(words) => ([0; 3], words),
-        };
-        packed_words.into_iter().chain(words.iter().copied())
+    pub fn add_to_digest(&self, digest: &mut Digest) {
+        let list_words: [u64; 2] = zerocopy::transmute!(self.list.map(Slot::to_le_bytes));
+        digest.add_words(list_words.map(u64::from_le));
+        digest.add_words(self.get_words().iter().copied());
     }
 }
 
@@ -258,9 +223,6 @@ mod tests {
             });
             assert!(set.iterate_intersection(&other).eq(expected.intersection(&other_expected).copied()));
             assert_eq!(set.intersects(&other), !expected.is_disjoint(&other_expected));
-            let mut visited_slots = Vec::new();
-            set.visit_slots(|slot| visited_slots.push(slot));
-            assert!(visited_slots.iter().eq(&expected));
             let mut retained = set.clone();
             retained.retain_all(&other);
             assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));

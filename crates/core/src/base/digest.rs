@@ -19,12 +19,6 @@ impl Digest {
     pub fn add_words(&mut self, words: impl IntoIterator<Item = u64>) {
         words.into_iter().for_each(|word| self.add_word(word));
     }
-
-    /// Adds the first 8 of `bytes`, or nothing if there are fewer.
-    #[inline]
-    pub fn add_prefix(&mut self, bytes: &[u8]) {
-        self.add_word(bytes.first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix)));
-    }
 }
 
 /// For tests: a corruption of stored bytes that their checksum must detect.

@@ -12,6 +12,8 @@
 //! | The second checksum, `connection_offset`, `byte_count`, and the rest of the first name | Always |
 //! | The other names | With [`HAS_OTHER_NAMES`] |
 
+use std::ops::Range;
+
 use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -98,7 +100,8 @@ impl<'a> Descriptor<'a> {
     }
 
     /// Returns the first name, and the encoding of the others.
-    fn split_names(&self) -> (&'a [u8], &'a [u8]) {
+    #[inline]
+    pub fn split_names(&self) -> (&'a [u8], &'a [u8]) {
         let mut reader = Reader(self.names);
         (reader.read_name_bytes().unwrap_or_default(), reader.0)
     }
@@ -163,39 +166,66 @@ fn read_varint<T: TryFrom<u64>>(reader: &mut Reader) -> Result<T, Malformed> {
     Err(Malformed)
 }
 
-/// Calls `visit` with each descriptor in the `body` of a record, up to the first malformed one.
-#[inline]
-pub(crate) fn visit_descriptors(body: &[u8], mut visit: impl FnMut(&Holders, Descriptor)) -> Result<(), Malformed> {
-    let reader = &mut Reader(split_message_checksum(body)?.0);
-    let mut holders = Holders { position: read_varint(reader)?, slots: SmallVec::new() };
-    for _ in 0..read_varint::<usize>(reader)? {
-        holders.slots.push(read_varint(reader)?);
-    }
-    let (mut next_start, mut names) = (None, Vec::with_capacity(64));
-    names.push(0);
-    while let Ok(flags) = reader.read_u8() {
-        let (origin, seq_offset, previous_checksum) = match flags & HAS_START {
-            0 => next_start.ok_or(Malformed)?,
-            _ => (read_varint(reader)?, read_varint(reader)?, reader.read_array()?),
-        };
-        let fragment_count = if flags & HAS_FRAGMENTS == 0 { 0 } else { read_varint(reader)? };
-        let checksums = [previous_checksum, reader.read_array()?];
-        let (connection_offset, byte_count) = (read_varint(reader)?, read_varint(reader)?);
-        let (shared_bytes, suffix) = (flags >> FLAG_COUNT, reader.read_name_bytes()?);
-        names[0] =
-            shared_bytes.checked_add(suffix.len() as u8).filter(|_| shared_bytes <= names[0]).ok_or(Malformed)?;
-        names.truncate(1 + usize::from(shared_bytes));
-        names.extend_from_slice(suffix);
-        if flags & HAS_OTHER_NAMES != 0 {
-            let other_bytes: usize = read_varint(reader)?;
-            names.extend_from_slice(reader.0.split_off(..other_bytes).ok_or(Malformed)?);
+/// The decoded descriptors of several records.
+pub(crate) struct DescriptorList {
+    holders: Vec<Holders>,
+    /// Each without its names, and with its index in `holders` and its range in `names`.
+    descriptors: Vec<(Descriptor<'static>, usize, Range<usize>)>,
+    names: Vec<u8>,
+}
+
+impl DescriptorList {
+    pub fn with_capacity(descriptor_count: usize) -> Self {
+        Self {
+            holders: Vec::with_capacity(descriptor_count / 2),
+            descriptors: Vec::with_capacity(descriptor_count),
+            names: Vec::with_capacity(16 * descriptor_count),
         }
-        let descriptor =
-            Descriptor { origin, seq_offset, fragment_count, checksums, connection_offset, byte_count, names: &names };
-        next_start = Some(descriptor.get_next_start());
-        visit(&holders, descriptor);
     }
-    Ok(())
+
+    /// Appends the descriptors in the `body` of a record, up to the first malformed one.
+    #[inline]
+    pub fn decode_record(&mut self, body: &[u8]) -> Result<(), Malformed> {
+        let reader = &mut Reader(split_message_checksum(body)?.0);
+        let mut holders = Holders { position: read_varint(reader)?, slots: SmallVec::new() };
+        for _ in 0..read_varint::<usize>(reader)? {
+            holders.slots.push(read_varint(reader)?);
+        }
+        self.holders.push(holders);
+        let (mut next_start, mut previous_name) = (None, 0..0);
+        while let Ok(flags) = reader.read_u8() {
+            let (origin, seq_offset, previous_checksum) = match flags & HAS_START {
+                0 => next_start.ok_or(Malformed)?,
+                _ => (read_varint(reader)?, read_varint(reader)?, reader.read_array()?),
+            };
+            let fragment_count = if flags & HAS_FRAGMENTS == 0 { 0 } else { read_varint(reader)? };
+            let checksums = [previous_checksum, reader.read_array()?];
+            let (connection_offset, byte_count) = (read_varint(reader)?, read_varint(reader)?);
+            let (shared_bytes, suffix) = (usize::from(flags >> FLAG_COUNT), reader.read_name_bytes()?);
+            let name_bytes = u8::try_from(shared_bytes + suffix.len()).ok();
+            let names_start = self.names.len();
+            self.names.push(name_bytes.filter(|_| shared_bytes <= previous_name.len()).ok_or(Malformed)?);
+            self.names.extend_from_within(previous_name.start..previous_name.start + shared_bytes);
+            self.names.extend_from_slice(suffix);
+            previous_name = names_start + 1..self.names.len();
+            if flags & HAS_OTHER_NAMES != 0 {
+                let other_bytes = read_varint(reader)?;
+                self.names.extend_from_slice(reader.read_bytes(other_bytes)?);
+            }
+            let descriptor =
+                Descriptor { origin, seq_offset, fragment_count, checksums, connection_offset, byte_count, names: &[] };
+            next_start = Some(descriptor.get_next_start());
+            self.descriptors.push((descriptor, self.holders.len() - 1, names_start..self.names.len()));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn iterate_descriptors(&self) -> impl ExactSizeIterator<Item = (&Holders, Descriptor<'_>)> {
+        self.descriptors.iter().map(|(descriptor, holders_index, names)| {
+            (&self.holders[*holders_index], Descriptor { names: &self.names[names.clone()], ..*descriptor })
+        })
+    }
 }
 
 #[cfg(test)]
@@ -206,14 +236,12 @@ mod tests {
 
     /// Returns the bodies of the records, after checking that they decode to `descriptors`.
     fn check_round_trip(descriptors: &[Descriptor]) -> Vec<Vec<u8>> {
-        let (mut output, mut expected) = (Vec::new(), descriptors.iter());
+        let (mut output, mut list) = (Vec::new(), DescriptorList::with_capacity(0));
         let holders = Holders { position: 9, slots: [1, 2].into_iter().collect() };
         write_descriptors(&mut output, &holders, descriptors.iter().copied());
         let bodies = Vec::from_iter(iterate_frames(&output).map(|(_, body)| body.to_vec()));
-        for body in &bodies {
-            visit_descriptors(body, |_, descriptor| assert_eq!(Some(&descriptor), expected.next())).unwrap();
-        }
-        assert_eq!(expected.next(), None);
+        bodies.iter().for_each(|body| list.decode_record(body).unwrap());
+        assert!(list.iterate_descriptors().eq(descriptors.iter().map(|&descriptor| (&holders, descriptor))));
         bodies
     }
 
@@ -249,7 +277,11 @@ mod tests {
         for _ in 0..2000 {
             let mut body = bodies[0][..200].to_vec();
             body[rng.usize(..200)] = rng.u8(..);
-            _ = visit_descriptors(&body, |_, descriptor| assert!(Reader(descriptor.names).read_name_bytes().is_ok()));
+            let mut list = DescriptorList::with_capacity(0);
+            _ = list.decode_record(&body);
+            assert!(
+                list.iterate_descriptors().all(|(_, descriptor)| Reader(descriptor.names).read_name_bytes().is_ok())
+            );
         }
     }
 

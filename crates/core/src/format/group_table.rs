@@ -73,8 +73,13 @@ impl<G> GroupTable<G> {
 
     #[inline]
     pub fn find_group(&self, name: &[u8]) -> Option<&G> {
-        let (hash, shard_index) = self.locate_name(name);
-        self.shards[shard_index].find(hash, |(key, _)| key.as_slice() == name).map(|(_, group)| group)
+        self.find_hashed_group(self.hash_name(name), name)
+    }
+
+    /// `hash` is the [`Self::hash_name`] of `name`.
+    #[inline]
+    pub fn find_hashed_group(&self, hash: u64, name: &[u8]) -> Option<&G> {
+        self.shards[self.get_shard_index(hash)].find(hash, |(key, _)| key.as_slice() == name).map(|(_, group)| group)
     }
 
     #[inline]

@@ -11,6 +11,7 @@ use ordercast_wire::frame::split_frame;
 use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::DaemonSet;
+use crate::base::digest::Digest;
 use crate::format::datagram::Malformed;
 use crate::format::dynamic_settings::SettingsState;
 use crate::format::host_list::HostList;
@@ -118,7 +119,7 @@ pub(crate) enum ClusterItem {
         wait_s: u64,
     },
     /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
-    /// [`compute_item_checksum`] over the daemon's earlier items.
+    /// [`compute_sum_term`] over the daemon's earlier items.
     PositionSum(u64),
     /// Only causes an acknowledgement. See `sequencer/membership/confirmation_rounds.rs`.
     RoundStart,
@@ -168,21 +169,25 @@ pub(crate) struct MemberStateChange {
 /// `fields` and `body` are what follows the position in the frame, split anywhere. The body of a message does not count,
 /// because the sequencer only copies it, and it has a checksum of its own.
 #[inline]
-pub(crate) fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
-    let body_bytes = match item_type {
-        MESSAGE_FRAME => return position,
-        SAFE_PAYLOAD_ITEM => body.len().min(size_of::<[u64; 2]>() - size_of_val(fields)),
-        _ => body.len(),
-    };
-    let mut hasher = crc32fast::Hasher::new_with_initial(!u32::from(item_type));
-    fields.iter().for_each(|field| hasher.update(&field.to_le_bytes()));
-    hasher.update(&body[..body_bytes]);
-    position ^ (u64::from(hasher.finalize()) << 32)
+pub(crate) fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u32 {
+    let (mut digest, mut reader) = (Digest::default(), Reader(body));
+    if item_type != MESSAGE_FRAME {
+        // Most items have only fields, for which a CRC would take longer than the rest of their creation.
+        digest.add_word(!u64::from(item_type));
+        digest.add_words(fields.iter().copied());
+        digest.add_words((fields.len()..2).map_while(|_| reader.read_u64().ok()));
+        if item_type != SAFE_PAYLOAD_ITEM && !reader.0.is_empty() {
+            digest.add_word(crc32fast::hash(reader.0).into());
+        }
+    }
+    let checksum = position ^ digest.0;
+    (checksum >> 32) as u32 ^ checksum as u32
 }
 
+/// What an item adds to the [`ClusterItem::PositionSum`] of each of its destinations.
 #[inline]
-pub(crate) fn fold_checksum(checksum: u64) -> [u8; 4] {
-    ((checksum >> 32) as u32 ^ checksum as u32).to_le_bytes()
+pub(crate) fn compute_sum_term(position: u64, checksum: u32) -> u64 {
+    position.wrapping_add(u64::from(checksum) << 32)
 }
 
 /// The parts of an item's frame.
@@ -191,7 +196,7 @@ pub(crate) struct ItemFrame<'a> {
     pub position: u64,
     /// The bytes between the position and the checksum.
     pub body: &'a [u8],
-    /// See [`compute_item_checksum`].
+    /// See [`compute_sum_term`].
     pub checksum: u64,
 }
 
@@ -204,10 +209,10 @@ impl<'a> ItemFrame<'a> {
         let mut reader = Reader(body);
         let position = reader.read_u64()?;
         let checksum = compute_item_checksum(item_type, position, &[], reader.0);
-        if fold_checksum(checksum) != *expected_checksum {
+        if checksum.to_le_bytes() != *expected_checksum {
             return Err(Malformed);
         }
-        Ok(Self { item_type, position, body: reader.0, checksum })
+        Ok(Self { item_type, position, body: reader.0, checksum: compute_sum_term(position, checksum) })
     }
 }
 

@@ -25,7 +25,7 @@ use crate::format::checked_frame::read_checked_frame;
 use crate::format::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::format::descriptor::PayloadId;
 use crate::format::host_list::HostList;
-use crate::format::item_index::{Item, ItemIndex};
+use crate::format::item_index::ItemIndex;
 use crate::format::messages::item_recovery::ItemRequest;
 use crate::format::messages::transfer::get_first_transfer_number;
 use crate::format::record::ControlRecord;
@@ -87,18 +87,17 @@ impl ReplicatedState {
             if self.entry_offset == 0 {
                 self.sequencer.prefetch_state(entry);
             }
-            let mut item_count = 0;
-            while self.entry_offset < entry.len() && work_bytes < budget_bytes {
+            while self.entry_offset < entry.len()
+                && work_bytes + self.sequencer.effects.items.get_unshared_bytes() < budget_bytes
+            {
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 context.counters.applied_record_count += 1;
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
-                let items = &self.sequencer.effects.items;
-                work_bytes += items.iterate_items(item_count).map(Item::get_memory_bytes).sum::<usize>();
-                item_count = items.count_items();
             }
-            context.counters.applied_item_count += item_count as u64;
+            work_bytes += self.sequencer.effects.items.get_unshared_bytes();
+            context.counters.applied_item_count += self.sequencer.effects.items.count_items() as u64;
             visit_items(context, &self.sequencer, &self.sequencer.effects.items);
             self.store.push_items(self.sequencer.effects.items.take_items());
             if self.entry_offset >= entry.len() {

@@ -6,7 +6,7 @@
 use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::base::daemon_set::DaemonSet;
-use crate::format::descriptor::visit_descriptors;
+use crate::format::descriptor::DescriptorList;
 use crate::format::record::{RecordType, split_origin_record};
 use crate::sequencer::Sequencer;
 
@@ -83,13 +83,13 @@ fn is_unordered(sequencer: &Sequencer, served: &DaemonSet, record: &[u8]) -> Opt
         let slot = sequencer.find_slot(incarnation)?;
         return Some(served.contains(slot) && origin_seq >= sequencer.get_daemon(slot).next_origin_seq);
     }
-    let mut is_unordered = false;
-    let result = visit_descriptors(body, |holders, descriptor| {
-        is_unordered |= served.contains(descriptor.origin)
+    let mut list = DescriptorList::with_capacity(16);
+    list.decode_record(body).ok()?;
+    Some(list.iterate_descriptors().any(|(holders, descriptor)| {
+        served.contains(descriptor.origin)
             && sequencer.find_daemon_at(descriptor.origin, holders.position).is_some_and(|daemon| {
                 let last_offset = descriptor.seq_offset.wrapping_add(descriptor.fragment_count.into());
                 daemon.identity.first_origin_seq.wrapping_add(last_offset) >= daemon.next_origin_seq
-            });
-    });
-    result.ok().map(|()| is_unordered)
+            })
+    }))
 }

@@ -1,23 +1,49 @@
 //! Orders the messages whose payloads are outside the log.
 
 use bytes::Bytes;
+use ordercast_wire::frame::HEADER_BYTES;
 
 use super::Sequencer;
 use super::groups::ConnectionKey;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::Malformed;
-use crate::format::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, visit_descriptors};
+use crate::format::descriptor::{Descriptor, DescriptorList, Holders, PayloadId, PayloadRef};
 use crate::format::item::ORDERED_ITEM;
-use crate::format::routing::Route;
+use crate::format::record::RecordType;
+use crate::format::routing::{Route, iterate_frames};
+
+/// Consecutive records are applied together until they have this many descriptors.
+const RUN_DESCRIPTOR_COUNT: usize = 48;
 
 impl Sequencer {
-    pub(super) fn apply_descriptors(&mut self, body: &[u8]) -> Result<(), Malformed> {
-        visit_descriptors(body, |holders, descriptor| self.apply_descriptor(holders, descriptor))
+    /// Applies the consecutive records of descriptors at the start of `records`, or the first few, and returns their size.
+    ///
+    /// No descriptor changes a group. So all of them are routed first, and the cache misses of those lookups overlap.
+    pub(super) fn apply_descriptor_records(&mut self, records: &[u8]) -> (usize, Result<(), Malformed>) {
+        let (mut list, mut byte_count, mut result) =
+            (DescriptorList::with_capacity(2 * RUN_DESCRIPTOR_COUNT), 0, Ok(()));
+        for (record_type, body) in iterate_frames(records) {
+            let is_full = list.iterate_descriptors().len() >= RUN_DESCRIPTOR_COUNT;
+            if record_type != RecordType::Descriptors as u8 || is_full || result.is_err() {
+                break;
+            }
+            byte_count += HEADER_BYTES + body.len();
+            result = list.decode_record(body);
+        }
+        let iterate_descriptors = || list.iterate_descriptors().map(|(_, descriptor)| descriptor);
+        let hashes = Vec::from_iter(iterate_descriptors().map(|each| self.groups.hash_name(each.split_names().0)));
+        self.prefetch_groups(&hashes);
+        let route_names = |(descriptor, &hash): (Descriptor, _)| self.route_names(hash, descriptor.names);
+        let all_destinations = Vec::from_iter(iterate_descriptors().zip(&hashes).map(route_names));
+        for ((holders, descriptor), destinations) in list.iterate_descriptors().zip(all_destinations) {
+            self.apply_descriptor(holders, descriptor, destinations);
+        }
+        (byte_count, result)
     }
 
     /// Accepts `descriptor` in place of the origin's next records, or drops it as it would drop those.
     #[inline]
-    fn apply_descriptor(&mut self, holders: &Holders, descriptor: Descriptor) {
+    fn apply_descriptor(&mut self, holders: &Holders, descriptor: Descriptor, destinations: DaemonSet) {
         let Descriptor { origin, seq_offset, fragment_count, connection_offset, byte_count, names, .. } = descriptor;
         let [previous_checksum, checksum] = descriptor.checksums.map(u32::from_le_bytes);
         if !self.has_quorum || self.find_daemon_at(origin, holders.position).is_none() {
@@ -43,31 +69,30 @@ impl Sequencer {
             let payload = PayloadRef { id, byte_count, holders: holders.clone() };
             self.safe.defer_descriptor(origin, connection_id, payload, Bytes::copy_from_slice(names));
         } else {
-            self.order_payload((origin, connection_id), (id, byte_count), holders, names);
+            self.order_payload((origin, connection_id), (id, byte_count), holders, destinations);
         }
     }
 
     pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
-        self.order_payload((origin, connection_id), (payload.id, payload.byte_count), &payload.holders, names);
+        let destinations = self.route_message(Route::from_names(connection_id, names));
+        self.order_payload((origin, connection_id), (payload.id, payload.byte_count), &payload.holders, destinations);
     }
 
     /// Gives the message with the id and the size in `payload` its position, even if it has no recipient.
-    #[inline]
+    #[inline(always)]
     fn order_payload(
         &mut self,
         (origin, connection_id): ConnectionKey,
         payload: (PayloadId, u32),
         holders: &Holders,
-        names: &[u8],
+        destinations: DaemonSet,
     ) {
-        let destinations = self.route_message(Route::from_names(connection_id, names));
         self.confirmation_rounds.record_request(origin);
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         self.record_holders(holders);
         self.position += 1;
-        let checksum = self.effects.items.push_payload(self.position, destinations, payload, holders);
-        self.record_last_item(checksum);
+        self.effects.items.push_payload(self.position, destinations, payload, holders);
         if !reaches_origin {
             self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
         }

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use ordercast_wire::Reader;
 use ordercast_wire::event::{MESSAGE_FRAME, ViewCause};
-use ordercast_wire::frame::{peek_frame, split_frame};
+use ordercast_wire::frame::{HEADER_BYTES, peek_frame, split_frame};
 
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::digest::Digest;
@@ -211,15 +211,20 @@ impl Sequencer {
         }
     }
 
-    /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
+    /// Applies the record at `offset` in `entry`, or several of descriptors, and returns their size. Every member skips a
+    /// malformed one alike.
     pub fn apply_record(&mut self, entry: &Bytes, offset: usize) -> (usize, Result<(), Malformed>) {
         let (byte_count, result) = match peek_frame(&entry[offset..]) {
+            Some(record) if record.get(HEADER_BYTES - 1) == Some(&(RecordType::Descriptors as u8)) => {
+                self.apply_descriptor_records(&entry[offset..])
+            }
             Some(record) => (record.len(), self.dispatch_record(entry, record)),
             None => (entry.len() - offset, Err(Malformed)),
         };
         if offset + byte_count == entry.len() {
             self.advance_confirmation_rounds();
         }
+        self.record_new_items();
         (byte_count, result)
     }
 
@@ -229,9 +234,6 @@ impl Sequencer {
         if record_type == RecordType::Control {
             self.apply_control(postcard::from_bytes(record)?);
             return Ok(());
-        }
-        if record_type == RecordType::Descriptors {
-            return self.apply_descriptors(record);
         }
         let (incarnation, origin_seq, body) = split_origin_record(record)?;
         let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
@@ -316,6 +318,7 @@ impl Sequencer {
         self.release_safe_messages();
         self.commit_tail_if_accepted();
         self.complete_settings_change();
+        self.record_new_items();
     }
 
     /// Orders a connection's record now, unless it is safe or must wait behind a safe message of that connection.
@@ -380,8 +383,7 @@ impl Sequencer {
     #[inline]
     fn emit_item(&mut self, item_type: u8, fields: &[u64], body: Bytes, destinations: DaemonSet) {
         self.position += 1;
-        let checksum = self.effects.items.push_frame(self.position, destinations, item_type, fields, body);
-        self.record_last_item(checksum);
+        self.effects.items.push_frame(self.position, destinations, item_type, fields, body);
     }
 
     /// Emits to the daemon in `slot`, or else to every daemon.

@@ -240,6 +240,7 @@ impl PayloadExchange {
         let is_duty = || self.slot.zip(item.get_holders()).is_some_and(|(slot, holders)| holders.slots.contains(&slot));
         let mut bytes = None;
         if let Some((entry, recipients)) = self.store.mark_ordered(id, is_duty) {
+            item.mark_local();
             // A join or a move since the first push can have added a destination.
             let added = recipients.map(|mut recipients| add_recipients(sequencer, item.destinations, &mut recipients));
             let added = added.filter(|added| !added.is_empty());

@@ -12,7 +12,7 @@ pub(crate) const PAYLOAD_ENTRY_BYTES: usize = 256;
 
 /// What `item` with `destinations` counts against `retention_bytes`. A payload counts only if this replica `has_payload`.
 pub(super) fn get_archived_bytes(item: Item, destinations: &DaemonSet, has_payload: bool) -> usize {
-    let word_count = if destinations.is_bitmap() { 4 + destinations.iterate_words().count() } else { 0 };
+    let word_count = if destinations.is_bitmap() { 4 + destinations.get_words().len() } else { 0 };
     let byte_count = item.get_memory_bytes() + BODY_OVERHEAD_BYTES + word_count * size_of::<u64>();
     match item.get_payload() {
         None => byte_count,

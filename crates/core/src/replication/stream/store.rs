@@ -30,7 +30,7 @@ impl ItemStore {
         let Some(first) = items.iterate_items(0).next() else { return };
         // `iterate_after` searches by position.
         assert!(self.recent.back().map_or(self.released_position, ItemIndex::get_last_position) < first.position);
-        self.recent_bytes += items.iterate_items(0).map(Item::get_unshared_bytes).sum::<usize>();
+        self.recent_bytes += items.get_unshared_bytes();
         self.recent.push_back(items);
     }
 
@@ -66,7 +66,7 @@ impl ItemStore {
                     let copy_body = |body: &Bytes| Bytes::copy_from_slice(body);
                     let has_payload = item.get_payload_id().is_some_and(&has_payload);
                     self.archive.push_item(item, destinations, copy_body, has_payload);
-                } else {
+                } else if item.is_local() {
                     self.archive.record_freed_item(item);
                 }
             }

@@ -35,11 +35,9 @@ pub(crate) struct Group {
     pub daemons: DaemonSet,
     /// Boxed, because routing does not need it.
     pub membership: Box<Membership>,
-    /// With its name, a group then fills exactly one cache line of the table.
-    #[serde(skip)]
-    _padding: u64,
 }
 
+// With its name, a group fills exactly one cache line of the table.
 const _: () = assert!(size_of::<usize>() != 8 || size_of::<(crate::format::routing::GroupName, Group)>() == 64);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -94,6 +92,16 @@ impl Sequencer {
             destinations.retain_all(&self.all_daemons);
         }
         destinations
+    }
+
+    /// Like [`Self::route_message`] for encoded `names`, the first of which has `hash` in the table.
+    #[inline]
+    pub(super) fn route_names(&self, hash: u64, names: &[u8]) -> DaemonSet {
+        let has_one_name = usize::from(names[0]) + 1 == names.len();
+        match self.groups.find_hashed_group(hash, &names[1..]) {
+            Some(group) if has_one_name && !self.has_departures() => group.daemons.clone(),
+            _ => self.route_message(Route::from_names(0, names)),
+        }
     }
 
     /// Whether a client has joined a group. The table always has the group of the daemons.
@@ -151,7 +159,7 @@ impl Sequencer {
         member[Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
         let group = self.groups.find_or_insert_group(name.as_bytes(), || {
             let membership = Membership { index: self.group_indexes.allocate_index(), ..Membership::default() };
-            Group { daemons: DaemonSet::default(), membership: Box::new(membership), _padding: 0 }
+            Group { daemons: DaemonSet::default(), membership: Box::new(membership) }
         });
         let Membership { index, checksum, members, member_slots } = &mut *group.membership;
         let member_list = (!group.daemons.contains(slot)).then(|| {

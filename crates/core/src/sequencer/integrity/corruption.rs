@@ -29,7 +29,6 @@ impl Sequencer {
                 let memberships = Vec::from_iter(
                     ids.flat_map(|id| self.connections[&(slot, id)].iter().map(move |group| (id, group.clone()))),
                 );
-                let (position_sums, digest) = (self.position_sums.clone(), self.digest);
                 for (id, name) in memberships {
                     let table_checksum = self.group_table_checksum;
                     self.leave_group(slot, id, &name);
@@ -41,8 +40,8 @@ impl Sequencer {
                         self.group_table_checksum = table_checksum;
                     }
                 }
-                (self.effects.items, self.digest) = (Default::default(), digest);
-                (self.position, self.group_table_bytes, self.position_sums) = (position, table_bytes, position_sums);
+                self.effects.items.take_items();
+                (self.position, self.group_table_bytes) = (position, table_bytes);
             }
             Corruption::ChangedMemberName(name) => {
                 let group = self.groups.find_group_mut(name.as_bytes()).expect("the group exists");

@@ -1,19 +1,7 @@
 //! What the sequencer's [`Digest`] covers: its output and its state.
 
 use crate::base::digest::Digest;
-use crate::format::item_index::Item;
 use crate::sequencer::Sequencer;
-
-impl Digest {
-    /// Each item has a hash of its own, so that only one multiplication depends on the previous item.
-    #[inline]
-    pub fn add_item(&mut self, item: Item) {
-        let mut digest = Self(item.position);
-        digest.add_words(item.destinations.iterate_words());
-        item.hash_content(&mut digest);
-        self.add_word(digest.0);
-    }
-}
 
 impl Sequencer {
     /// Adds the state that decides which records are accepted and who serves a daemon, and returns the result. The
@@ -23,8 +11,9 @@ impl Sequencer {
         digest.add_words([self.position, self.attachment_count, self.acked_floor, self.group_table_bytes]);
         digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
         digest.add_word(self.group_table_checksum.into());
-        digest.add_words(self.suspended_daemons.iterate_words().chain(self.replicas.all.iterate_words()));
-        digest.add_words(self.waiting_daemons.iterate_words());
+        for daemons in [&self.suspended_daemons, &self.replicas.all, &self.waiting_daemons] {
+            daemons.add_to_digest(&mut digest);
+        }
         digest.add_words(self.replicas.holders.iterate_slots().map(u64::from));
         digest.add_words(self.acked_positions.iter().chain(&self.ring_members).copied());
         for (_, daemon) in self.iterate_daemons() {
@@ -44,7 +33,6 @@ mod tests {
     use bytes::Bytes;
     use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
 
-    use super::*;
     use crate::base::daemon_set::{DaemonSet, Slot};
     use crate::format::descriptor::{Holders, PayloadId};
     use crate::format::item::{CLUSTER_ITEM, ORDERED_ITEM, SAFE_RELEASE_ITEM};
@@ -71,9 +59,9 @@ mod tests {
             build_item(ORDERED_ITEM, 1, &[7], b"", 1),
             build_item(ORDERED_ITEM, 1, &[7], b"", 64),
             build_item(SAFE_RELEASE_ITEM, 1, &[7], b"", 0),
-            build_item(MESSAGE_FRAME, 1, &[], b"sender 1 text", 0),
-            build_item(MESSAGE_FRAME, 1, &[], b"sender 2 text", 0),
-            build_item(MESSAGE_FRAME, 1, &[], b"sender 1 longer text", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"1 text", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"2 text", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"1 longer text", 0),
             build_item(CLUSTER_ITEM, 1, &[], b"a long body, 1, of an event", 0),
             build_item(CLUSTER_ITEM, 1, &[], b"a long body, 2, of an event", 0),
             build_item(VIEW_FRAME, 1, &[], b"a long frame, 1, of a view", 0),
@@ -82,11 +70,7 @@ mod tests {
             build_payload_item(1, 2),
             build_payload_item(2, 1),
         ];
-        let hash_item = |items: &ItemIndex| {
-            let mut digest = Digest::default();
-            items.iterate_items(0).for_each(|item| digest.add_item(item));
-            digest.0
-        };
+        let hash_item = |items: &ItemIndex| items.iterate_items(0).next().unwrap().compute_hash();
         assert_eq!(BTreeSet::from_iter(items.iter().map(hash_item)).len(), items.len());
     }
 }

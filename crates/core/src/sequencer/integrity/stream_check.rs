@@ -7,17 +7,19 @@ use crate::format::item::ClusterItem;
 use crate::sequencer::Sequencer;
 
 impl Sequencer {
-    /// Adds the last item, which has `checksum`, to the digest and to the sums of its destinations.
-    #[inline]
-    pub(in crate::sequencer) fn record_last_item(&mut self, checksum: u64) {
-        let items = &self.effects.items;
-        for item in items.iterate_items(items.count_items() - 1) {
-            self.digest.add_item(item);
-            item.destinations.visit_slots(|slot| {
-                let sum = &mut self.position_sums[usize::from(slot)];
-                *sum = sum.wrapping_add(checksum);
+    /// Adds the new items to the digest and to the sums of their destinations. It follows each record.
+    pub(in crate::sequencer) fn record_new_items(&mut self) {
+        let (mut digest, sums) = (self.digest, &mut self.position_sums[..]);
+        for item in self.effects.items.iterate_new_items() {
+            // Each item has a hash of its own, so that only one multiplication depends on the previous item.
+            digest.add_word(item.compute_hash());
+            let term = item.get_sum_term();
+            item.destinations.iterate_slots().for_each(|slot| {
+                let sum = &mut sums[usize::from(slot)];
+                *sum = sum.wrapping_add(term);
             });
         }
+        self.digest = digest;
     }
 
     /// Takes `slot` out of the replicas, so that no further digest report is expected of it. The daemons that it still
@@ -36,6 +38,7 @@ impl Sequencer {
     }
 
     pub(in crate::sequencer) fn emit_position_sum(&mut self, slot: Slot) {
+        self.record_new_items();
         // A stream starts with `ClusterItem::Admission`.
         if self.get_daemon(slot).admitted_position <= self.position {
             let sum = self.position_sums[usize::from(slot)];

@@ -174,6 +174,8 @@ impl Sequencer {
         self.slots_by_name.insert(identity.name.clone(), slot);
         self.all_daemons.insert(slot);
         self.suspended_member_slots.remove(slot);
+        // They can include items for the previous daemon in this slot.
+        self.record_new_items();
         (self.acked_positions[index], self.position_sums[index]) = (self.position, 0);
         identity.presence_position = identity.presence_position.min(self.position + 1);
         self.continuity.record_admission(identity.presence_position, self.position + 1);
