@@ -3,9 +3,12 @@
 //! The holders form fixed groups of `commit_copies`, and an upstream uses the others in its group. With few different
 //! sets, a large failure is unlikely to destroy one. A backup that is late is avoided for a while.
 //!
-//! A holder's index in its group is its *column*. Each holder of a batch pushes it to the replicas of one column, so a
-//! replica exchanges pushes with one holder of each group instead of with all. The extra replica and the
-//! substitutes come first from the upstream's own column, to which it sends batches anyway.
+//! Consecutive holders are in consecutive *columns*. Each holder of a batch pushes it to the replicas of its own column, so
+//! a replica exchanges pushes with one holder of each group instead of with all. The extra replicas and the substitutes
+//! come first from the upstream's column, to which it sends batches anyway.
+//!
+//! If the failure domains need one more column than a group has holders, the first extra replica is from the column that
+//! the group lacks, and pushes it.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -38,6 +41,7 @@ pub(super) struct Backups {
     candidates: Vec<Candidate>,
     /// By slot.
     columns: Vec<u8>,
+    column_count: usize,
     /// From sending a batch until its first acknowledgement.
     pub ack_delay: DelayEstimator,
 }
@@ -48,12 +52,7 @@ impl Backups {
         let index =
             order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
         let (before, after) = order.split_at(index / group_size * group_size);
-        let slot_count = sequencer.replicas.all.iterate_slots().last().map_or(0, |slot| usize::from(slot) + 1);
-        self.columns = (0..slot_count).map(|slot| (slot % group_size) as u8).collect();
-        order
-            .iter()
-            .enumerate()
-            .for_each(|(index, &slot)| self.columns[usize::from(slot)] = (index % group_size) as u8);
+        (self.column_count, self.columns) = sequencer.compute_columns(group_size);
         let mut spares = sequencer.replicas.holders.spares.clone();
         let spare_index = index / group_size % spares.len().max(1);
         spares.rotate_left(spare_index);
@@ -64,13 +63,22 @@ impl Backups {
             Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoidance, is_spare }
         };
         let mut slots = [after, before].concat();
-        let other_groups = slots.get_mut(group_size..).unwrap_or_default();
-        other_groups.sort_by_key(|&slot| self.get_column(slot) != self.get_column(own_slot));
+        let (group, other_groups) = slots.split_at_mut(group_size.min(order.len()));
+        let is_uncovered = |&slot: &Slot| group.iter().all(|&holder| self.get_column(holder) != self.get_column(slot));
+        // Each upstream of a group takes another one, which spreads that work over the column.
+        let extra_slot = other_groups.iter().copied().filter(is_uncovered).take(index % group_size + 1).last();
+        other_groups
+            .sort_by_key(|&slot| (Some(slot) != extra_slot, self.get_column(slot) != self.get_column(own_slot)));
         self.candidates = slots.iter().chain(&spares).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
     }
 
     pub fn get_column(&self, slot: Slot) -> u8 {
         self.columns.get(usize::from(slot)).copied().unwrap_or(0)
+    }
+
+    /// Iterates over all columns, starting with that of `slot`.
+    pub fn iterate_columns(&self, slot: Slot) -> impl Iterator<Item = u8> {
+        [self.get_column(slot)].into_iter().chain((0..=u8::MAX).take(self.column_count))
     }
 
     /// Returns the best candidate that `is_usable` accepts. Avoided ones come after the others, and spares last.

@@ -58,8 +58,9 @@ type HolderSlots = SmallVec<[Slot; 8]>;
 struct BackupCopy {
     slot: Slot,
     address: SocketAddr,
-    /// The replicas to which it pushes the batch. The extra replica has none.
+    /// The replicas to which it pushes the batch.
     column: Option<u8>,
+    is_extra: bool,
     state: CopyState,
 }
 
@@ -106,6 +107,7 @@ impl Batch {
             slot: peers.slot,
             address: context.config.address,
             column: Some(backups.get_column(peers.slot)),
+            is_extra: false,
             state: CopyState::Held,
         };
         let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
@@ -203,7 +205,7 @@ impl Batch {
     fn bypass_copy(&mut self, context: &mut Context, backups: &mut Backups, index: usize) {
         let copy = &mut self.copies[index];
         copy.state = CopyState::Late;
-        self.extra_attempt_count = self.extra_attempt_count.saturating_sub(copy.column.is_none().into());
+        self.extra_attempt_count = self.extra_attempt_count.saturating_sub(copy.is_extra.into());
         backups.avoid_backup(context, copy.slot);
         context.counters.backup_bypass_count += 1;
     }
@@ -257,9 +259,14 @@ impl Batch {
             };
             let Some(&Candidate { slot, address, .. }) = backups.select_backup(now, is_usable) else { break };
             // A substitute takes over the pushes of the backup that it replaces.
-            let mut columns = [backups.get_column(slot)].into_iter().chain((0..=u8::MAX).take(copy_count));
-            let column = columns.find(|&column| self.is_column_free(column));
-            self.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now) });
+            let column = backups.iterate_columns(slot).find(|&column| self.is_column_free(column));
+            self.copies.push(BackupCopy {
+                slot,
+                address,
+                column,
+                is_extra: !needs_holder,
+                state: CopyState::Sent(now),
+            });
         }
         for copy in &self.copies[previous_count..] {
             self.send_copy(peers, backups, copy);

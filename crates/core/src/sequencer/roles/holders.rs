@@ -95,6 +95,28 @@ impl Sequencer {
         slots
     }
 
+    /// Returns the number of columns for groups of `group_size` holders, and the column of each replica by slot. Each failure
+    /// domain has its own columns if the domains are about equal, and if that needs at most one further column.
+    pub fn compute_columns(&self, group_size: usize) -> (usize, Vec<u8>) {
+        let table = &self.replicas.holders;
+        let holder_counts = count_by_domain(&table.order, |slot| self.get_label(slot));
+        let mut labels = Vec::from_iter(holder_counts.keys().copied());
+        labels.sort_unstable();
+        let is_balanced = holder_counts.values().all(|&count| 4 * count * labels.len() <= 5 * table.order.len());
+        let is_aligned = is_balanced && group_size.next_multiple_of(labels.len().max(1)) <= group_size + 1;
+        let domain_count = if is_aligned { labels.len().max(1) } else { 1 };
+        let column_count = group_size.next_multiple_of(domain_count);
+        let slot_count = self.replicas.all.iterate_slots().last().map_or(0, |slot| usize::from(slot) + 1);
+        let mut columns = Vec::from_iter((0..slot_count).map(|slot| (slot % column_count) as u8));
+        let mut next_columns = Vec::from_iter(0..domain_count);
+        for slot in table.iterate_slots() {
+            let column = &mut next_columns[labels.binary_search(&self.get_label(slot)).unwrap_or(0) % domain_count];
+            columns[usize::from(slot)] = *column as u8;
+            *column = (*column + domain_count) % column_count;
+        }
+        (column_count, columns)
+    }
+
     /// Whether the ring members serve leaves and back up payloads, because few followers are eligible.
     pub fn are_members_upstreams(&self) -> bool {
         let follower_count = self.replicas.followers.iterate_slots().filter(|&slot| self.is_eligible(slot)).count();

@@ -1,9 +1,12 @@
 //! A payload has a copy outside its holders before it has a position, so their crash with its origin removes nobody.
 
-use ordercast_sim::{Fault, Filter, HostIndex, LinkRule};
+use ordercast_sim::{Fault, Filter, HostIndex, HostSet, LinkRule, Parameters, Simulation};
 
 use super::holders::add_local_recipient;
-use super::setup::{Client, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, build_delay, list_waits};
+use super::setup::{
+    Client, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay,
+    build_replica_parameters, list_waits,
+};
 use crate::support::{BLOCKED, MILLISECOND};
 
 /// Cuts the power of all holders at several moments while a client of the first one sends.
@@ -66,6 +69,25 @@ fn descriptor_waits_for_the_extra_replica() {
         cluster.impair_links(LinkRule::impair_inbound(&other_hosts, LINK, build_delay(4 * MILLISECOND)));
         recipient
     });
+}
+
+/// The 12 followers are in 2 domains, and a group has 3. Only the sender's upstream reaches the other domain.
+#[test]
+fn pushes_stay_within_their_failure_domain() {
+    let mut parameters = Parameters { failure_domain_count: 2, ..build_replica_parameters() };
+    parameters.tuning.replica_count = Some(15);
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let (sender, followers) = (cluster.sender, cluster.followers.clone());
+    let recipients = Vec::from_iter(followers.iter().map(|&host| cluster.add_recipient(host)));
+    let list_domain = |domain| Vec::from_iter((0..24).filter(|&host| host % 2 == domain && host != sender.upstream));
+    let rule = LinkRule::impair_outbound(&list_domain(0), LINK, BLOCKED);
+    let rules = LinkRule { destinations: HostSet::Only(list_domain(1)), ..rule }.add_reverse_direction();
+    cluster.inject_fault(Fault::Noise(rules));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(followers.iter().map(|&host| cluster.get_counters(host).payload_fetch_count).sum::<u64>(), 0);
+    let outcome = cluster.finish_run();
+    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 1));
 }
 
 #[test]
