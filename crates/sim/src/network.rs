@@ -94,6 +94,7 @@ pub enum Filter {
     Multicast,
     /// Datagrams for which `ordercast_core::get_datagram_kind` returns this name.
     Kind(&'static str),
+    KindLargerThan(&'static str, usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -161,6 +162,7 @@ impl LinkRule {
             Filter::LargerThan(byte_count) => route.byte_count > byte_count,
             Filter::Multicast => route.is_multicast,
             Filter::Kind(kind) => route.kind == kind,
+            Filter::KindLargerThan(kind, byte_count) => route.kind == kind && route.byte_count > byte_count,
         };
         matches_filter && self.sources.contains(route.source) && self.destinations.contains(route.destination)
     }

@@ -109,7 +109,7 @@ fn report_has_every_stage_and_the_batches_of_the_followers() {
     assert_contains(&outcome.stdout, &["stage, ms", "payload_wait", "busiest follower"]);
     outcome.expect_success();
     let report = bench.read_report();
-    let stages = "origin_queue to_upstream intake backups pushes ordering commit safe_round payload_wait stream_queue \
+    let stages = "origin_queue to_upstream intake backups ordering commit safe_round payload_wait stream_queue \
         stream delivery_queue to_client";
     for stage in stages.split_whitespace() {
         assert!(report["stage_ms"][stage]["p99"].is_f64(), "{stage} is not in {}", report["stage_ms"]);

@@ -70,7 +70,7 @@ fn follower_without_reports_is_demoted() {
     let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
     let follower = cluster.sender.upstream;
     for member in cluster.ring.clone() {
-        cluster.impair_links(LinkRule::impair_pair(follower, member, Filter::LargerThan(80), BLOCKED));
+        cluster.impair_links(LinkRule::impair_pair(follower, member, Filter::KindLargerThan("FeedUp", 80), BLOCKED));
     }
     cluster.run_for(SECOND);
     let outcome = cluster.finish_run();
