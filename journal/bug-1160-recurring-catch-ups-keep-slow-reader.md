@@ -1,4 +1,4 @@
-# 1160: recurring catch-ups kept a slow reader connected (partly open)
+# 1160: recurring catch-ups kept a slow reader connected
 
 **Found by** reading (a model), during the fix of [1080](bug-1080-reported-delay-keeps-slow-reader.md). That entry has the symptom, the cause, the fix and its tests.
 
@@ -13,4 +13,4 @@ Counting only the bytes of the fault-free intervals was rejected on paper, becau
 
 **Test.** `recurring_suspensions_of_its_daemon_keep_no_slow_reader` fails without the fix. The scripts of 1221 and 1360 held once in each of their five variants.
 
-**Still open.** A reader stays if its share of its groups' rate exceeds the share of the time that is not within 2 s after a fault. `suspensions_in_every_second_keep_no_slow_reader` is an expected failure.
+**Closed** by the [one rule for slow readers](slow-reader-rule.md), which replaces this fix. Until then, a reader stayed if its share of its groups' rate exceeded the share of the time that was not within 2 s after a fault. `suspensions_in_every_second_keep_no_slow_reader` was the expected failure.

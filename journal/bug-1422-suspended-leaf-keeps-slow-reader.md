@@ -1,4 +1,4 @@
-# 1422: a leaf that stayed suspended kept slow readers above their limit (partly open)
+# 1422: a leaf that stayed suspended kept slow readers above their limit
 
 **Found by** an independent test of fa3a256c (a model), with the script `suspended_leaf_keeps_slow_reader`. It was a regression of that fix of [1360](bug-1360-long-suspension-evicts-readers.md).
 
@@ -30,5 +30,5 @@ A gap of 0.25 s between them or in the stream restarts that time, and so does a 
 
 **Tests.** `stalled_reader_is_evicted_at_its_limit_during_a_long_suspension` and `burst_after_a_low_lag_is_a_catch_up_only_after_a_sign_of_a_delay` fail without the fix. `suspended_leaf_learns_whether_its_stream_has_delayed_items` covers the header.
 
-**Still open.** With a steady lag of over 0.5 s, only the growth rule and the budget apply. `stalled_reader_is_evicted_at_its_limit_during_a_steady_high_lag` is an expected failure.
-A fix would need the lag of each item, to exempt only those that arrive while it falls.
+**Closed** by the [one rule for slow readers](slow-reader-rule.md), for which the header states the lag as a number. Until then, only the growth rule and the budget applied with a steady lag of over 0.5 s.
+`stalled_reader_is_evicted_after_the_steady_lag_of_a_long_suspension` replaces the expected failure.

@@ -1,6 +1,7 @@
 //! The client side of every connection. It records the history for the checker.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
@@ -60,9 +61,9 @@ pub(crate) struct Clients {
     /// Connections that have exceeded their receive limit, and that their node does not yet know of.
     pub overflowed: Vec<ConnectionIndex>,
     /// By recipient and origin, the last value of `Output::report_send_delay`.
-    pub send_delay_reports: BTreeMap<[HostIndex; 2], bool>,
+    pub send_delay_reports: BTreeMap<[HostIndex; 2], Duration>,
     /// By host, the last value of `Output::report_stream_lag`.
-    pub stream_lag_reports: BTreeMap<HostIndex, bool>,
+    pub stream_lag_reports: BTreeMap<HostIndex, Duration>,
     /// By host and `ClientKey`. Keys are reused as soon as the node's interface permits.
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.

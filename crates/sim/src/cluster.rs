@@ -131,14 +131,14 @@ impl Cluster {
         self.clients.send_counts
     }
 
-    /// Whether the last report of `origin` that `host` has delivered states that its sends are delayed.
-    pub fn is_send_delay_reported(&self, host: HostIndex, origin: HostIndex) -> bool {
-        self.clients.send_delay_reports.get(&[host, origin]) == Some(&true)
+    /// Returns the delay in the last report of `origin` that `host` has delivered.
+    pub fn get_reported_send_delay(&self, host: HostIndex, origin: HostIndex) -> Duration {
+        self.clients.send_delay_reports.get(&[host, origin]).copied().unwrap_or_default()
     }
 
-    /// Whether the last datagram that `host` has received during a suspension has stated a low lag.
-    pub fn is_low_lag_reported(&self, host: HostIndex) -> bool {
-        self.clients.stream_lag_reports.get(&host) == Some(&true)
+    /// Returns the lag in the last datagram that `host` has received during a suspension.
+    pub fn get_reported_lag(&self, host: HostIndex) -> Duration {
+        self.clients.stream_lag_reports.get(&host).copied().unwrap_or_default()
     }
 
     /// Returns the configuration that the host's next process starts with.

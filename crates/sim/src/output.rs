@@ -80,13 +80,13 @@ impl Output for HostOutput<'_> {
         self.clients.confirm_request(self.now, self.host, client, cost_bytes);
     }
 
-    fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {
-        trace!(self.trace_level, Events, self.now, "d{} {daemon_name} reports is_delayed = {is_delayed}", self.host);
-        self.clients.send_delay_reports.insert([self.host, parse_host_name(daemon_name)], is_delayed);
+    fn report_send_delay(&mut self, daemon_name: &str, delay: Duration) {
+        trace!(self.trace_level, Events, self.now, "d{} {daemon_name} reports a delay of {delay:?}", self.host);
+        self.clients.send_delay_reports.insert([self.host, parse_host_name(daemon_name)], delay);
     }
 
-    fn report_stream_lag(&mut self, _: Time, is_low: bool) {
-        self.clients.stream_lag_reports.insert(self.host, is_low);
+    fn report_stream_lag(&mut self, _: Time, lag: Duration) {
+        self.clients.stream_lag_reports.insert(self.host, lag);
     }
 
     fn accepts_tail(&self, client: ClientKey) -> bool {

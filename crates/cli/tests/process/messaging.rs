@@ -162,6 +162,7 @@ fn slow_listener_prints_a_gap_free_prefix_and_the_notice() {
     listener.send_signal(Signal::SIGSTOP);
     let lines: Vec<_> = (0..LINE_COUNT).map(|index| format!("{index:01000}")).collect();
     cluster.run_command(0, &["send", "g"], lines.join("\n").as_bytes());
+    wait_until("the eviction", || cluster.run_command(0, &["clients", "--json"], b"").find("262144").is_none());
     listener.send_signal(Signal::SIGCONT);
 
     listener.wait_for_exit().expect_failure(&["slow_reader"]);

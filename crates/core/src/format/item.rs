@@ -134,7 +134,7 @@ pub(crate) enum ClusterItem {
     /// After each [`RecordType::SendDelay`](crate::format::record::RecordType::SendDelay), and after an admission during a delay.
     SendDelay {
         daemon: String,
-        is_delayed: bool,
+        delay_ms: u32,
     },
     /// A quorum of hosts, by their indexes in the host list. Each has consumed an item that follows the first quorum and
     /// the admissions of all of them.

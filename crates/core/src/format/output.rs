@@ -82,13 +82,12 @@ pub trait Output {
     /// Reports that `reason` has held back client records for a further `duration`.
     fn record_backpressure(&mut self, _reason: BackpressureReason, _duration: Duration) {}
 
-    /// Reports whether the following messages from the clients of `daemon_name` are delayed, and may thus arrive in a
-    /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
-    fn report_send_delay(&mut self, _daemon_name: &str, _is_delayed: bool) {}
+    /// Reports that the following messages from the clients of `daemon_name` can have waited for `delay`, and may thus
+    /// arrive in a burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
+    fn report_send_delay(&mut self, _daemon_name: &str, _delay: Duration) {}
 
-    /// Called for each datagram of the stream while this daemon is suspended. `is_low` states that the stream had no
-    /// delayed items when the datagram was sent. The last items of a catch-up can follow that by 0.5 s.
-    fn report_stream_lag(&mut self, _now: Time, _is_low: bool) {}
+    /// Called for each datagram of the stream while this daemon is suspended. `lag` bounds the age of its next item.
+    fn report_stream_lag(&mut self, _now: Time, _lag: Duration) {}
 
     /// Whether the caller holds events that a client has no space for, and that would delay its exit. A stopping
     /// daemon keeps its vote until this is false, so the caller bounds that time.

@@ -58,7 +58,7 @@ pub(crate) enum RecordType {
     SettingsProposal,
     /// Like `Message`, for a safe claim that the connection's later requests may overtake.
     Claim,
-    /// One byte: whether the origin's following messages are delayed.
+    /// How long the origin's following messages can have waited, in milliseconds, as a `u32`.
     SendDelay,
     /// The origin's wall clock in microseconds, as a `u64`.
     ClockReading,

@@ -3,8 +3,12 @@
 //! Such a process would reuse `origin_seq` values for other records, and skip the items that it has acknowledged since
 //! the snapshot. Both checks compare the daemon with the sequencer's state, so they hold for any path between the two.
 
+use std::time::Duration;
+
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+const LAG_STEPS_PER_DOUBLING: f64 = 8.0;
 
 /// What the cluster has seen of one incarnation. It accompanies each datagram of the incarnation's stream, and is no
 /// older than the items in that datagram. A daemon checks it before it accepts them.
@@ -17,12 +21,20 @@ pub(crate) struct Watermark {
     pub next_origin_seq: U64,
     pub origin_checksum: U32,
     /// Not 0 while the daemon is suspended. The item that says so can wait for acknowledgements that never arrive.
+    /// A value above 1 also states the lag of its stream.
     pub is_suspended: u8,
 }
 
 impl Watermark {
-    /// The value of `is_suspended`, instead of 1, while the daemon has consumed all but its most recent items.
-    pub const SUSPENDED_WITH_LOW_LAG: u8 = 2;
+    /// Returns the `is_suspended` that states `lag`, which it rounds up by at most a tenth.
+    pub fn encode_lag(lag: Duration) -> u8 {
+        (2.0 + LAG_STEPS_PER_DOUBLING * (lag.as_millis().max(1) as f64).log2()).ceil() as u8
+    }
+
+    pub fn decode_lag(&self) -> Option<Duration> {
+        let exponent = f64::from(self.is_suspended.checked_sub(2)?) / LAG_STEPS_PER_DOUBLING;
+        Some(Duration::from_millis(exponent.exp2().round() as u64))
+    }
 
     #[inline]
     pub fn raise_consumed_position(&mut self, position: u64) {

@@ -260,7 +260,7 @@ impl Sequencer {
             RecordType::StopCluster => self.stop_cluster(),
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
-            RecordType::SendDelay => self.set_send_delay(origin, postcard::from_bytes(&body)?),
+            RecordType::SendDelay => self.set_send_delay(origin, Reader(&body).read_u32()?),
             RecordType::ClockReading => self.record_clock_reading(origin, Reader(&body).read_u64()?),
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),
             _ => self.apply_client_record(origin, record_type, body)?,

@@ -96,7 +96,7 @@ struct DaemonFormat {
     partial_body: Vec<u8>,
     partial_start: Option<(u64, u32)>,
     proposed_hosts: Option<HostListRecord>,
-    has_send_delay: bool,
+    send_delay_ms: u32,
 }
 
 macro_rules! use_format {

@@ -80,7 +80,7 @@ impl Clients {
         let connection = &mut self.connections[key];
         let file_bytes = match connection.output {
             Output::Socket(_) => connection.get_queued_bytes(),
-            _ => connection.deferred.get_byte_count(),
+            _ => connection.receive_queue.deferred.get_byte_count(),
         };
         // A daemon that keeps running needs the reserve for its next clients.
         let max_kernel_bytes = match reason {
@@ -96,7 +96,7 @@ impl Clients {
         check_descriptor_passing()?;
         let file = create_file()?;
         let own_file = open_own_description(&file)?.ok_or(io::ErrorKind::Unsupported)?;
-        let deferred = &mut connection.deferred;
+        let deferred = &mut connection.receive_queue.deferred;
         if let Output::Socket(output) = &mut connection.output {
             fill_file(&file, |writer| output.write_backlog_file(writer, deferred, reason))?;
             output.backlog_file = Some(file);

@@ -3,7 +3,6 @@
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
-use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use ordercast_core::Time;
@@ -12,17 +11,16 @@ use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::session::Credit;
 use rustix::io::ioctl_fionread;
 
-use super::catch_up::BacklogAllowance;
 use super::client_socket::ClientSocket;
 use super::credit::RequestCredit;
-use super::deferred::{MIN_RETRY_INTERVAL, SHARING_UNREAD_BYTES};
 use super::denials::AccessState;
 use super::input::{Input, InputError};
 use super::output::Output;
 use super::owner_process::OwnerProcess;
+use super::reader_lag::DeliveryClock;
 use super::receive_budget::ReceiveCharge;
+use super::receive_queue::ReceiveQueue;
 use super::request_budget::RequestCharge;
-use super::shared_frames::DeferredFrames;
 use super::socket_buffer::{has_unread_bytes, resize_buffer};
 
 /// No library can refuse requests faster than one per this many nanoseconds.
@@ -44,32 +42,24 @@ pub enum Phase {
 #[repr(C)]
 pub struct Connection {
     pub output: Output,
-    pub receive_limit_bytes: usize,
     pub receive_charge: ReceiveCharge,
     /// The bytes by which the socket's buffer is enlarged.
     pub extra_socket_bytes: usize,
-    pub delivered_count: u64,
-    pub delivered_bytes: u64,
     pub is_flush_queued: bool,
     /// Whether `credit.confirmed_bytes` has changed since the last flush.
     pub has_new_confirmation: bool,
     /// Whether the next flush must wake a shared-memory client, whatever it publishes.
     pub is_wakeup_due: bool,
-    pub deferred: DeferredFrames,
+    pub receive_queue: ReceiveQueue,
 
     /// The notice, while events in the daemon precede it.
     pub notice: Option<NoticeReason>,
     /// Whether the client has announced the capability `BACKLOG_FILE`.
     pub accepts_backlog_file: bool,
-    pub allowance: BacklogAllowance,
     /// The last request for `extra_socket_bytes`. The kernel can grant less, and the request is then not repeated.
     pub requested_socket_bytes: usize,
     /// When the client last made space in its blocked socket.
     pub read_at: Option<Time>,
-    /// The delay of the next copy to a blocked queue.
-    pub retry_interval: Duration,
-    /// While the daemon prefers shared frames, a queue with this many unread bytes is blocked.
-    pub sharing_limit_bytes: usize,
     pub is_copy_queued: bool,
     pub is_removal_queued: bool,
     pub is_in_run_queue: bool,
@@ -111,22 +101,16 @@ impl Connection {
     pub fn new(stream: ClientSocket, now: Time, deadline: Time) -> Self {
         Self {
             output: Output::Socket(Box::default()),
-            receive_limit_bytes: 0,
             receive_charge: ReceiveCharge::default(),
             extra_socket_bytes: 0,
-            delivered_count: 0,
-            delivered_bytes: 0,
             is_flush_queued: false,
             has_new_confirmation: false,
             is_wakeup_due: false,
-            deferred: DeferredFrames::default(),
+            receive_queue: ReceiveQueue::new(0, DeliveryClock::default()),
             notice: None,
             accepts_backlog_file: false,
-            allowance: BacklogAllowance::default(),
             requested_socket_bytes: 0,
             read_at: None,
-            retry_interval: MIN_RETRY_INTERVAL,
-            sharing_limit_bytes: SHARING_UNREAD_BYTES,
             is_copy_queued: false,
             is_removal_queued: false,
             is_in_run_queue: false,
@@ -163,12 +147,12 @@ impl Connection {
 
     /// Returns the bytes of unread events, without those in the kernel's socket buffer.
     pub fn get_queued_bytes(&mut self) -> usize {
-        self.output.get_queued_bytes() + self.deferred.get_byte_count()
+        self.output.get_queued_bytes() + self.receive_queue.deferred.get_byte_count()
     }
 
     /// Whether a notice that is sent now would follow an incomplete stream.
     pub fn has_unsent_events(&self) -> bool {
-        self.deferred.get_byte_count() > 0
+        self.receive_queue.deferred.get_byte_count() > 0
             || matches!(&self.output, Output::Socket(output) if output.has_unsent_events())
     }
 
@@ -265,7 +249,7 @@ impl Connection {
         if self.has_unsent_events() && self.notice.is_some_and(|reason| reason != NoticeReason::ProtocolViolation) {
             self.notice = Some(NoticeReason::SlowReader);
         }
-        self.deferred.discard_frames();
+        self.receive_queue.deferred.discard_frames();
         if let Some(reason) = self.notice.take() {
             let credit = self.get_credit();
             self.output.send_notice(&self.stream, credit, reason);
@@ -279,14 +263,17 @@ impl Connection {
         {
             input.buffer.shrink();
         }
-        self.deferred.release_idle_memory();
+        self.receive_queue.deferred.release_idle_memory();
         self.output.release_idle_memory();
         self.release_socket_buffer();
     }
 
     /// Returns an enlarged socket buffer to its base size if the client has read it.
     pub fn release_socket_buffer(&mut self) {
-        if self.extra_socket_bytes > 0 && !self.deferred.is_blocked() && resize_buffer(&self.stream, 0).is_ok() {
+        if self.extra_socket_bytes > 0
+            && !self.receive_queue.deferred.is_blocked()
+            && resize_buffer(&self.stream, 0).is_ok()
+        {
             if has_unread_bytes(&self.stream) {
                 // It has just succeeded with another size.
                 let _ = resize_buffer(&self.stream, self.extra_socket_bytes);
@@ -301,7 +288,7 @@ impl Connection {
     pub fn update_charge(&mut self, total: &mut ReceiveCharge) {
         let mut charge = self.output.get_charge();
         charge.kernel_bytes += self.extra_socket_bytes;
-        charge.heap_bytes += self.deferred.get_memory_bytes();
+        charge.heap_bytes += self.receive_queue.deferred.get_memory_bytes();
         let previous = std::mem::replace(&mut self.receive_charge, charge);
         total.kernel_bytes = total.kernel_bytes + charge.kernel_bytes - previous.kernel_bytes;
         total.heap_bytes = total.heap_bytes + charge.heap_bytes - previous.heap_bytes;

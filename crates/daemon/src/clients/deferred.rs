@@ -13,7 +13,6 @@ use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::session::FRAGMENT_BYTES;
 
-use super::catch_up::DelayCause;
 use super::connection::{Connection, Phase};
 use super::output::{MAX_BACKLOG_BYTES, Output};
 use super::{ClientLimits, Clients};
@@ -28,28 +27,27 @@ const COPY_SLICE_BYTES: usize = 128 << 10;
 const HIGH_PENDING_BYTES: usize = 2 << 20;
 /// Above this total, it is [`CopyBacklog::Full`].
 const MAX_PENDING_BYTES: usize = 32 << 20;
-/// The initial value of a connection's `sharing_limit_bytes`.
-pub const SHARING_UNREAD_BYTES: usize = 256 << 10;
-/// A shared-memory client does not report that it has read, so the copy to a blocked queue is tried again. The interval
-/// doubles from the first value to the second, and starts again when the reader has emptied its queue.
-pub const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// While the deliveries have this delay, the daemon prefers shared frames.
+const MIN_SHARING_DELAY: Duration = Duration::from_millis(250);
 
 impl Connection {
     /// Returns the kernel memory of all clients up to which this one's queue can grow. A reader that has emptied its
     /// blocked queue gets half of the reserve, which stalled readers cannot take.
     #[inline]
     fn get_max_queue_bytes(&self, limits: &ClientLimits) -> usize {
-        let has_emptied_queue = self.sharing_limit_bytes > SHARING_UNREAD_BYTES;
-        if has_emptied_queue { limits.get_max_extended_bytes() } else { limits.get_max_queue_bytes() }
+        if self.receive_queue.has_emptied_queue() {
+            limits.get_max_extended_bytes()
+        } else {
+            limits.get_max_queue_bytes()
+        }
     }
 
     /// A reader that polls would otherwise get only one queue's worth for each poll, however little the budget leaves it.
     /// One that empties its queue within the first retries needs no report.
     fn report_queue_backlog(&mut self) {
-        let has_backlog = self.deferred.get_byte_count() > 0;
+        let has_backlog = self.receive_queue.deferred.get_byte_count() > 0;
         if let Output::Queue(events) = &mut self.output
-            && (!has_backlog || (self.deferred.is_blocked() && self.retry_interval == MAX_RETRY_INTERVAL))
+            && (!has_backlog || self.receive_queue.is_long_blocked())
         {
             events.report_backlog(has_backlog);
         }
@@ -60,37 +58,33 @@ impl Clients {
     /// Whether copies of a backlog could take the memory that the shared frames need.
     #[inline]
     pub(super) fn prefers_shared_frames(&self) -> bool {
-        self.catch_up.is_active || self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
+        self.delivery_delay.get_clock().delay >= MIN_SHARING_DELAY
+            || self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
     }
 
     /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
     #[inline]
-    pub(super) fn copy_frame_now(
-        &mut self,
-        key: ClientKey,
-        frame: &[u8],
-        is_delayed: bool,
-    ) -> Result<bool, QueueError> {
-        let prefers_shared_frames = self.prefers_shared_frames() || is_delayed;
+    pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
+        let prefers_shared_frames = self.prefers_shared_frames();
         let is_large = frame.len() > SMALL_FRAME_BYTES;
         let connection = &mut self.connections[key];
         if connection.output.is_closed() {
             return Ok(true);
-        } else if connection.deferred.get_byte_count() > 0
-            || connection.deferred.is_blocked()
+        } else if connection.receive_queue.deferred.get_byte_count() > 0
+            || connection.receive_queue.deferred.is_blocked()
             || (is_large && self.copied_bytes >= COPY_BUDGET_BYTES)
         {
             return Ok(false);
         }
         self.schedule.add_flush(key, connection);
-        let limit_bytes = connection.receive_limit_bytes;
+        let limit_bytes = connection.receive_queue.get_limit_bytes();
         match &mut connection.output {
             Output::Socket(_) if frame.len() > FRAGMENT_BYTES => return Ok(false),
             Output::Socket(output) => {
                 if output.has_backlog() && output.get_backlog_bytes() + frame.len() > limit_bytes.min(MAX_BACKLOG_BYTES)
                 {
                     self.write_socket(key).unwrap_or_else(|error| self.handle_socket_error(key, error));
-                    return self.copy_frame_now(key, frame, is_delayed);
+                    return self.copy_frame_now(key, frame);
                 }
                 output.push_event_part(frame, 0);
             }
@@ -100,11 +94,14 @@ impl Clients {
                 if is_at_limit && !events.has_retained_space(frame.len(), false) {
                     return Ok(false);
                 }
-                let limit_bytes =
-                    if prefers_shared_frames { limit_bytes.min(connection.sharing_limit_bytes) } else { limit_bytes };
+                let limit_bytes = if prefers_shared_frames {
+                    limit_bytes.min(connection.receive_queue.get_sharing_limit_bytes())
+                } else {
+                    limit_bytes
+                };
                 match events.queue.push(frame, &[], limit_bytes) {
                     Err(QueueError::Full) => {
-                        connection.deferred.set_blocked(true);
+                        connection.receive_queue.deferred.set_blocked(true);
                         return Ok(false);
                     }
                     result => result?,
@@ -116,34 +113,22 @@ impl Clients {
         Ok(true)
     }
 
-    /// Appends `frame` to a connection's deferred frames, unless its client has too many unread bytes.
-    pub(super) fn defer_frame(
-        &mut self,
-        key: ClientKey,
-        frame: &[u8],
-        delay_cause: Option<DelayCause>,
-    ) -> Result<(), QueueError> {
+    /// Appends `frame` to a connection's deferred frames.
+    pub(super) fn defer_frame(&mut self, key: ClientKey, frame: &[u8]) {
         let connection = &mut self.connections[key];
-        let (output_bytes, limit_bytes) = (connection.output.get_queued_bytes(), connection.receive_limit_bytes);
-        let queued_bytes = output_bytes + connection.deferred.get_byte_count();
-        let allowance_bytes = connection.update_allowance(queued_bytes);
+        let output_bytes = connection.output.get_queued_bytes();
         let is_queue = matches!(connection.output, Output::Queue(_));
-        if is_queue && output_bytes > 0 && output_bytes + frame.len() > limit_bytes {
-            connection.deferred.set_blocked(true);
+        if is_queue && output_bytes > 0 && output_bytes + frame.len() > connection.receive_queue.get_limit_bytes() {
+            connection.receive_queue.deferred.set_blocked(true);
         }
-        if let Some(cause) = delay_cause {
-            connection.allowance.add_catch_up_frame(frame.len(), cause);
-        } else if !connection.deferred.is_blocked() {
-            connection.allowance.copy_delay_bytes += frame.len();
-        } else if queued_bytes > 0 && queued_bytes + frame.len() > limit_bytes + allowance_bytes {
-            return Err(QueueError::Full);
+        if connection.receive_queue.deferred.is_blocked() {
+            self.blocked_at = Some(self.now);
         }
-        connection.deferred.push_frame(self.shared_frames.share_frame(frame));
+        connection.receive_queue.deferred.push_frame(self.shared_frames.share_frame(frame));
         // A blocked socket gets its next time slice from the write that empties its backlog.
-        if is_queue || !connection.deferred.is_blocked() {
+        if is_queue || !connection.receive_queue.deferred.is_blocked() {
             self.schedule.add_copy(key, connection);
         }
-        Ok(())
     }
 
     /// Implements `Output::get_copy_backlog`.
@@ -176,7 +161,7 @@ impl Clients {
 
     /// Copies one time slice's frames to a connection, schedules the rest, and returns the copied bytes.
     pub(super) fn copy_frames(&mut self, key: ClientKey) -> usize {
-        let initial_bytes = self.connections[key].deferred.get_byte_count();
+        let initial_bytes = self.connections[key].receive_queue.deferred.get_byte_count();
         let result = match self.connections[key].output {
             Output::Socket(_) => {
                 self.copy_to_socket(key).unwrap_or_else(|error| self.handle_socket_error(key, error));
@@ -186,7 +171,7 @@ impl Clients {
             Output::Closed(_) => return 0,
         };
         let connection = &mut self.connections[key];
-        let copied_bytes = initial_bytes - connection.deferred.get_byte_count();
+        let copied_bytes = initial_bytes - connection.receive_queue.deferred.get_byte_count();
         connection.send_notice_if_due();
         connection.update_charge(&mut self.receive_charge);
         if let Err(error) = result {
@@ -202,8 +187,8 @@ impl Clients {
         let mut copied_bytes = 0;
         while copied_bytes < COPY_SLICE_BYTES
             && let connection = &mut self.connections[key]
-            && !connection.deferred.is_blocked()
-            && let Some((frame, offset)) = connection.deferred.get_first_frame()
+            && !connection.receive_queue.deferred.is_blocked()
+            && let Some((frame, offset)) = connection.receive_queue.deferred.get_first_frame()
             && let Output::Socket(output) = &mut connection.output
         {
             if output.get_backlog_bytes() + FRAGMENT_BYTES.min(frame.bytes.len() - offset) > MAX_BACKLOG_BYTES {
@@ -211,7 +196,7 @@ impl Clients {
                 continue;
             }
             let byte_count = output.push_event_part(&frame.bytes, offset);
-            connection.deferred.consume_bytes(byte_count);
+            connection.receive_queue.deferred.consume_bytes(byte_count);
             copied_bytes += byte_count;
         }
         Ok(())
@@ -220,29 +205,18 @@ impl Clients {
     fn copy_to_queue(&mut self, key: ClientKey) -> Result<(), QueueError> {
         let is_empty = self.connections[key].output.get_queued_bytes() == 0;
         let (mut copied_bytes, mut is_fragment) = (0, false);
-        while !is_fragment && copied_bytes < COPY_SLICE_BYTES && self.connections[key].deferred.get_byte_count() > 0 {
+        while !is_fragment
+            && copied_bytes < COPY_SLICE_BYTES
+            && self.connections[key].receive_queue.deferred.get_byte_count() > 0
+        {
             let copy = self.copy_next_to_queue(key)?;
             let connection = &mut self.connections[key];
             let Some((byte_count, is_next_fragment)) = copy else {
-                connection.deferred.set_blocked(true);
-                self.schedule.postpone_copy(key, connection, self.now + connection.retry_interval);
-                connection.retry_interval = MAX_RETRY_INTERVAL.min(2 * connection.retry_interval);
+                let retry_at = self.now + connection.receive_queue.block_copies();
+                self.schedule.postpone_copy(key, connection, retry_at);
                 break;
             };
-            if connection.deferred.is_blocked() {
-                connection.deferred.set_blocked(false);
-                if is_empty {
-                    // A client that polls has found no further event, although these were due.
-                    let withheld_bytes = connection.deferred.get_byte_count();
-                    connection.allowance.cover_withheld_bytes(withheld_bytes);
-                    connection.sharing_limit_bytes =
-                        connection.receive_limit_bytes.min(connection.sharing_limit_bytes + withheld_bytes);
-                }
-            }
-            if is_empty {
-                connection.retry_interval = MIN_RETRY_INTERVAL;
-            }
-            connection.deferred.consume_bytes(byte_count);
+            connection.receive_queue.record_copy(byte_count, is_empty);
             connection.update_charge(&mut self.receive_charge);
             (copied_bytes, is_fragment) = (copied_bytes + byte_count, is_next_fragment);
         }
@@ -251,7 +225,7 @@ impl Clients {
 
     /// Pushes the next frame or fragment. Returns its size and whether it is a fragment, or `None` if the queue is blocked.
     fn copy_next_to_queue(&mut self, key: ClientKey) -> Result<Option<(usize, bool)>, QueueError> {
-        let frame_bytes = self.connections[key].deferred.get_first_frame_bytes();
+        let frame_bytes = self.connections[key].receive_queue.deferred.get_first_frame_bytes();
         let (connection, limits) = (&self.connections[key], &self.options.limits);
         let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes > connection.get_max_queue_bytes(limits)
             || (connection.phase != Phase::Session
@@ -260,7 +234,7 @@ impl Clients {
         let prefers_shared_frames = self.prefers_shared_frames();
         let connection = &mut self.connections[key];
         let (Output::Queue(events), Some((frame, offset))) =
-            (&mut connection.output, connection.deferred.get_first_frame())
+            (&mut connection.output, connection.receive_queue.deferred.get_first_frame())
         else {
             unreachable!("the connection has a queue and a deferred frame")
         };
@@ -272,14 +246,16 @@ impl Clients {
         // The queue of an ended connection outlives the daemon, and its deferred frames do not.
         if (prefers_shared_frames
             && connection.phase == Phase::Session
-            && unread_bytes >= connection.sharing_limit_bytes)
+            && unread_bytes >= connection.receive_queue.get_sharing_limit_bytes())
             || (is_at_limit && !uses_reserve && !events.has_retained_space(frame_bytes, is_fragment))
         {
             return Ok(None);
         }
         let result = match is_fragment {
-            true => events.push_fragment(&frame.bytes, offset, connection.receive_limit_bytes),
-            false => events.queue.push(&frame.bytes, &[], connection.receive_limit_bytes).map(|()| frame_bytes),
+            true => events.push_fragment(&frame.bytes, offset, connection.receive_queue.get_limit_bytes()),
+            false => {
+                events.queue.push(&frame.bytes, &[], connection.receive_queue.get_limit_bytes()).map(|()| frame_bytes)
+            }
         };
         match result {
             Err(QueueError::Full) if unread_bytes > 0 => Ok(None),

@@ -9,7 +9,7 @@ use ordercast_shm::queue::QueueError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
 use super::Clients;
-use super::connection::Phase;
+use super::connection::{Connection, Phase};
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
 use super::output::Output;
@@ -27,7 +27,7 @@ impl Clients {
         for connection in iterate_connections() {
             std::hint::black_box((
                 connection.output.is_closed(),
-                connection.receive_limit_bytes,
+                connection.receive_queue.get_limit_bytes(),
                 connection.is_flush_queued,
             ));
         }
@@ -44,24 +44,27 @@ impl Clients {
         if self.connections[key].output.is_closed() {
             return;
         }
-        let delay_cause = self.catch_up.find_delay_cause(self.now, frame);
-        if let Some(cause) = delay_cause {
-            self.connections[key].allowance.record_delayed_frame(frame.len(), cause);
-        }
-        let result = match self.copy_frame_now(key, frame, delay_cause.is_some()) {
-            Ok(false) => self.defer_frame(key, frame, delay_cause),
-            result => result.map(drop),
+        let is_copied = match self.copy_frame_now(key, frame) {
+            Ok(is_copied) => is_copied,
+            Err(error) => return self.handle_queue_error(key, error),
         };
-        if let Err(error) = result {
-            return self.handle_queue_error(key, error);
-        }
-        let connection = &mut self.connections[key];
-        connection.delivered_count += 1;
-        connection.delivered_bytes += frame.len() as u64;
+        self.connections[key].receive_queue.record_delivery(frame.len());
         self.counters.delivered_count += 1;
         self.counters.delivered_bytes += frame.len() as u64;
-        connection.update_charge(&mut self.receive_charge);
+        if !is_copied {
+            self.defer_frame(key, frame);
+            self.check_slow_reader(key);
+        }
+        self.connections[key].update_charge(&mut self.receive_charge);
         self.check_receive_budget();
+    }
+
+    /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
+    pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
+        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
+        if *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err() {
+            self.evict_slow_reader(key, "receive_limit_bytes");
+        }
     }
 
     /// Implements `Output::confirm_request`.
@@ -158,7 +161,7 @@ impl Clients {
                     events.wakeup.signal_client();
                     self.counters.wakeup_count += 1;
                 }
-                if connection.deferred.get_byte_count() > 0 {
+                if connection.receive_queue.deferred.get_byte_count() > 0 {
                     self.schedule.add_copy(key, connection);
                 }
             }
@@ -200,8 +203,8 @@ impl Clients {
         let connection = &mut self.connections[key];
         let Output::Socket(output) = &mut connection.output else { return Ok(()) };
         let backlog_bytes = output.get_backlog_bytes();
-        let waiting_bytes = backlog_bytes + connection.deferred.get_byte_count();
-        let is_refill = connection.deferred.is_blocked()
+        let waiting_bytes = backlog_bytes + connection.receive_queue.deferred.get_byte_count();
+        let is_refill = connection.receive_queue.deferred.is_blocked()
             || (waiting_bytes > backlog_bytes
                 && connection.read_at.is_some_and(|time| self.now - time < MAX_REFILL_TIME));
         let has_missed_refill = is_refill
@@ -209,7 +212,7 @@ impl Clients {
             && connection.phase == Phase::Session
             && is_buffer_empty(&connection.stream, connection.extra_socket_bytes)?;
         output.write_backlog(&connection.stream)?;
-        let has_read = connection.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes;
+        let has_read = connection.receive_queue.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes;
         if has_read {
             connection.read_at = Some(self.now);
         }
@@ -222,10 +225,10 @@ impl Clients {
             connection.extra_socket_bytes = enlarge_buffer(&connection.stream, extra_bytes)?;
             output.write_backlog(&connection.stream)?;
         }
-        let has_deferred = connection.deferred.get_byte_count() > 0;
+        let has_deferred = connection.receive_queue.deferred.get_byte_count() > 0;
         output.report_backlog(&connection.stream, has_deferred, connection.extra_socket_bytes)?;
-        connection.deferred.set_blocked(output.has_backlog());
-        if !output.has_backlog() && connection.deferred.get_byte_count() > 0 {
+        connection.receive_queue.deferred.set_blocked(output.has_backlog());
+        if !output.has_backlog() && connection.receive_queue.deferred.get_byte_count() > 0 {
             self.schedule.add_copy(key, connection);
         }
         Ok(())

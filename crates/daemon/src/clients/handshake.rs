@@ -25,6 +25,7 @@ use super::credentials::read_credentials;
 use super::input::{Input, InputError};
 use super::output::Output;
 use super::owner_process::OwnerProcess;
+use super::receive_queue::ReceiveQueue;
 use super::request_budget::SMALL_FRAME_BYTES;
 use super::socket_buffer::resize_buffer;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
@@ -245,10 +246,11 @@ impl Clients {
         let (limits, share_bytes) = (&self.options.limits, self.get_fair_share(node));
         let connection = &mut self.connections[key];
         connection.is_opened_in_backlog = share_bytes.is_some() || self.request_budget.total.closed_bytes > 0;
-        connection.receive_limit_bytes = match hello.receive_limit_bytes {
+        let receive_limit_bytes = match hello.receive_limit_bytes {
             0 => limits.receive_limit_bytes,
             requested_bytes => limits.max_receive_limit_bytes.min(requested_bytes as usize),
         };
+        connection.receive_queue = ReceiveQueue::new(receive_limit_bytes, self.delivery_delay.get_clock());
         (connection.name, connection.connection_id) = (name, connection_id);
         let grant = (capabilities & capability::GRANT != 0).then(|| Grant {
             capabilities: capabilities & IMPLEMENTED_CAPABILITIES,
@@ -340,7 +342,7 @@ impl Clients {
         let mut welcome = Welcome {
             connection_id: connection.connection_id,
             send_window_bytes: send_window_bytes.try_into().unwrap_or(u32::MAX),
-            receive_limit_bytes: connection.receive_limit_bytes.try_into().unwrap_or(u32::MAX),
+            receive_limit_bytes: connection.receive_queue.get_limit_bytes().try_into().unwrap_or(u32::MAX),
             silence_timeout_ms: self.options.get_silence_timeout().as_millis().try_into().unwrap_or(u32::MAX),
             name: &format!("{}@{}", connection.name, self.options.daemon_name),
         }
@@ -356,7 +358,7 @@ impl Clients {
         if !input.buffer.get_bytes().is_empty() {
             return Err(InputError::UnexpectedSocketData.into());
         }
-        let channel = DaemonChannel::new(connection.receive_limit_bytes, send_window_bytes)?;
+        let channel = DaemonChannel::new(connection.receive_queue.get_limit_bytes(), send_window_bytes)?;
         let event = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, key as u64 | WAKEUP_TOKEN_BIT);
         self.epoll.add(&channel.requests.wakeup, event).map_err(io::Error::from)?;
         let descriptors = channel.list_descriptors(&self.status_page).map(|descriptor| descriptor.as_raw_fd());

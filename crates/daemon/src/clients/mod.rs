@@ -5,13 +5,13 @@
 
 mod access;
 mod backlog_file;
-mod catch_up;
 mod client_socket;
 mod connection;
 mod credentials;
 mod credit;
 mod deferred;
 mod delivery;
+mod delivery_delay;
 mod denials;
 mod handshake;
 mod input;
@@ -19,7 +19,9 @@ mod listener;
 mod options;
 mod output;
 mod owner_process;
+mod reader_lag;
 mod receive_budget;
+mod receive_queue;
 mod remnants;
 mod request_budget;
 mod requests;
@@ -42,14 +44,15 @@ use slab::Slab;
 
 use access::AccessPolicy;
 pub use access::AccessRule;
-use catch_up::{CatchUp, Heartbeat};
 use connection::{Connection, Phase};
+use delivery_delay::{DeliveryDelay, MAX_ITERATION_DELAY};
 pub use handshake::{PREDECESSOR_FAULT, Query};
 use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};
 use output::Output;
 use owner_process::OwnerProcess;
+use reader_lag::MIN_ALLOWED_LAG;
 use receive_budget::ReceiveCharge;
 use remnants::Remnants;
 use request_budget::{RequestBudget, RequestCharge};
@@ -108,7 +111,9 @@ pub struct Clients {
     shared_frames: SharedFrames,
     /// Bytes of large frames that were copied at once in this iteration.
     copied_bytes: usize,
-    catch_up: CatchUp,
+    delivery_delay: DeliveryDelay,
+    /// When a frame was last deferred for a blocked output.
+    blocked_at: Option<Time>,
     /// A private copy of the shared-memory request that is being submitted.
     request_frame: Vec<u8>,
     counters: ClientCounters,
@@ -149,7 +154,8 @@ impl Clients {
             receive_charge: ReceiveCharge::default(),
             shared_frames: SharedFrames::default(),
             copied_bytes: 0,
-            catch_up: CatchUp::default(),
+            delivery_delay: DeliveryDelay::new(now),
+            blocked_at: None,
             request_frame: Vec::new(),
             counters: ClientCounters::default(),
             now,
@@ -212,7 +218,11 @@ impl Clients {
         {
             return now;
         }
-        self.next_heartbeat_at.min(timer_deadline).min(listener_deadline).min(self.schedule.get_copy_deadline())
+        // Only the part of a pause after a deadline is measured, and the rest would count against a blocked reader.
+        self.blocked_at.take_if(|time| now - *time > MIN_ALLOWED_LAG);
+        let next_check_at = if self.blocked_at.is_some() { now + MAX_ITERATION_DELAY } else { Time::NEVER };
+        let output_deadline = self.schedule.get_copy_deadline().min(next_check_at);
+        self.next_heartbeat_at.min(timer_deadline).min(listener_deadline).min(output_deadline)
     }
 
     /// Whether every notice has left the daemon, so that the process can exit.
@@ -261,7 +271,7 @@ impl Clients {
         if let Some(queue) = queue.take() {
             self.remnants.add_queue(self.now, *queue, &mut self.receive_charge.kernel_bytes);
         }
-        self.shared_frames.take_discarded_frames(&mut connection.deferred);
+        self.shared_frames.take_discarded_frames(&mut connection.receive_queue.deferred);
         connection.update_charge(&mut self.receive_charge);
     }
 
@@ -314,7 +324,7 @@ impl Clients {
             let key = self.sweep_key;
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if !prefers_shared_frames {
-                connection.sharing_limit_bytes = deferred::SHARING_UNREAD_BYTES;
+                connection.receive_queue.reset_sharing_limit();
             }
             let (stream, running_processes) = (&connection.stream, &mut self.running_processes);
             if connection.owner_process.take_if(|process| process.check_exit(stream, running_processes)).is_some() {
@@ -326,18 +336,10 @@ impl Clients {
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
             }
-            let interval = self.options.get_heartbeat_interval();
-            let has_own_fault = self.catch_up.has_recent_own_fault(2 * interval);
-            let short_pause_duration = self.catch_up.short_pause_duration;
-            let heartbeat = Heartbeat { now: self.now, interval, has_own_fault, short_pause_duration };
-            let is_stalled = connection.phase == Phase::Session
-                && connection.check_backlog_timeout(heartbeat, self.options.removal_timeout);
             if connection.request_charge.buffer_bytes > 0 {
                 self.update_request_charge(key, false);
             }
-            if is_stalled {
-                self.evict_slow_reader(key, "receive_limit_bytes");
-            }
+            self.check_slow_reader(key);
         }
     }
 }

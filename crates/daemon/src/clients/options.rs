@@ -20,10 +20,6 @@ pub struct ClientOptions {
 }
 
 impl super::Clients {
-    pub fn set_suspicion_timeout(&mut self, suspicion_timeout: Duration) {
-        self.catch_up.suspicion_timeout = suspicion_timeout;
-    }
-
     pub fn set_removal_timeout(&mut self, removal_timeout: Duration) {
         let options = &mut self.options;
         (options.removal_timeout, options.min_removal_timeout) =

@@ -62,7 +62,7 @@ impl Clients {
         }
         let mut candidates = Vec::new();
         for (key, connection) in &self.connections {
-            let (heap_bytes, deferred) = (connection.receive_charge.heap_bytes, &connection.deferred);
+            let (heap_bytes, deferred) = (connection.receive_charge.heap_bytes, &connection.receive_queue.deferred);
             if heap_bytes > 0 && connection.notice != Some(NoticeReason::DaemonStopped) {
                 // A reader that keeps up has one event in the daemon too, of any size.
                 let waiting_bytes = deferred.get_byte_count().saturating_sub(deferred.get_first_frame_bytes());

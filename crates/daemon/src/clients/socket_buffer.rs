@@ -39,7 +39,7 @@ impl Connection {
         let other_bytes = kernel_bytes - self.receive_charge.kernel_bytes;
         // With only `waiting_bytes`, a polling client keeps up, but stays one poll behind.
         let poll_bytes = self.extra_socket_bytes + demand.waiting_bytes;
-        let large_bytes = poll_bytes.min(self.receive_limit_bytes);
+        let large_bytes = poll_bytes.min(self.receive_queue.get_limit_bytes());
         // An eighth of what is free leaves space for the other clients.
         let share_bytes = (budget_bytes / 8 * 5).saturating_sub(other_bytes) / 8;
         [

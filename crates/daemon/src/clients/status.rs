@@ -69,12 +69,12 @@ impl Clients {
                     Input::Queue(_) => Transport::SharedMemory,
                 },
                 queued_bytes: connection.get_queued_bytes() as u64,
-                receive_limit_bytes: connection.receive_limit_bytes as u64,
+                receive_limit_bytes: connection.receive_queue.get_limit_bytes() as u64,
                 unordered_bytes: connection.credit.get_unconfirmed_bytes(),
                 sent_count: connection.sent_count,
                 refused_count: connection.update_refused_count(self.now),
-                delivered_count: connection.delivered_count,
-                delivered_bytes: connection.delivered_bytes,
+                delivered_count: connection.receive_queue.get_delivered_count(),
+                delivered_bytes: connection.receive_queue.get_delivered_bytes(),
             }
         };
         self.sessions.values().map(describe_client).collect()

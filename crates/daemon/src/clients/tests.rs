@@ -4,6 +4,7 @@ mod backlog_file;
 mod fixture;
 mod held_hellos;
 mod receiving;
+mod slow_readers;
 mod writing;
 
 use std::io::{Read, Write};

@@ -76,7 +76,6 @@ impl EventLoop {
     pub(super) fn apply_timeouts(&mut self) {
         let settings = self.node.get_settings();
         self.max_check_age = settings.suspicion_timeout / CHECK_AGE_DIVISOR;
-        self.clients.set_suspicion_timeout(settings.suspicion_timeout);
         self.clients.set_removal_timeout(settings.removal_timeout);
     }
 

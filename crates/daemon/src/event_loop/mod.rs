@@ -223,7 +223,8 @@ impl EventLoop {
             return Ok(());
         }
         let deadline = self.node_deadline.min(self.clients_deadline);
-        if let Some(pause) = self.clients.measure_pause(now, deadline) {
+        let pause = self.clients.update_delivery_delay(now, deadline, self.node.get_state());
+        if !pause.is_zero() {
             self.node.record_send_delay(now, pause);
         }
         if has_requests || deferral.requests_until > wait_start {
@@ -234,7 +235,6 @@ impl EventLoop {
         }
         let Self { node, network, clients, history, restore_guard, token_file, .. } = self;
         restore_guard.check_clocks(now, node);
-        clients.update_catch_up(now, deadline, node.get_state());
         self.node_deadline =
             node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history, token_file });
         token_file.store_token();

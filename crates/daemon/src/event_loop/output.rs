@@ -85,12 +85,12 @@ impl Output for NodeOutput<'_> {
         self.history.path.recorder.record_backpressure(reason, duration);
     }
 
-    fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {
-        self.clients.report_send_delay(daemon_name, is_delayed);
+    fn report_send_delay(&mut self, daemon_name: &str, delay: Duration) {
+        self.clients.report_send_delay(daemon_name, delay);
     }
 
-    fn report_stream_lag(&mut self, now: Time, is_low: bool) {
-        self.clients.report_stream_lag(now, is_low);
+    fn report_stream_lag(&mut self, now: Time, lag: Duration) {
+        self.clients.report_stream_lag(now, lag);
     }
 
     fn has_client_backlog(&self) -> bool {

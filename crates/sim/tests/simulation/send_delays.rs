@@ -1,4 +1,4 @@
-//! A daemon reports that its sends are delayed, so that their burst counts against no receive limit.
+//! A daemon reports that its sends are delayed, so that their burst disconnects no reader.
 
 use std::collections::VecDeque;
 
@@ -32,8 +32,9 @@ fn report_precedes_the_delayed_sends_except_those_of_the_first_half_second() {
         let sender = simulation.cluster.connect_client(origin, "sender").unwrap();
         let mut fault = Some(simulation.cluster.inject_fault(build_uplink_loss(origin, loss_probability)));
         let (mut send_times_ms, mut delayed_count, mut unreported_count) = (VecDeque::new(), 0, 0);
+        let (mut max_wait_ms, mut max_reported_ms) = (0, 0);
         let count_informed_hosts = |simulation: &Simulation| {
-            (0..HOST_COUNT).filter(|&host| simulation.cluster.is_send_delay_reported(host, origin)).count()
+            (0..HOST_COUNT).filter(|&host| !simulation.cluster.get_reported_send_delay(host, origin).is_zero()).count()
         };
         for now_ms in 0..9000 {
             if simulation.cluster.send_message(sender, Service::Agreed, &["g"], 1000) {
@@ -41,9 +42,16 @@ fn report_precedes_the_delayed_sends_except_those_of_the_first_half_second() {
             }
             simulation.run_for(MILLISECOND);
             let ordered_count = send_times_ms.len() - simulation.cluster.count_unordered_requests(sender);
-            let count = send_times_ms.drain(..ordered_count).filter(|sent_ms| now_ms - sent_ms > 500).count();
-            delayed_count += count;
-            unreported_count += if simulation.cluster.is_send_delay_reported(origin, origin) { 0 } else { count };
+            let reported_ms = simulation.cluster.get_reported_send_delay(origin, origin).as_millis();
+            for sent_ms in send_times_ms.drain(..ordered_count) {
+                delayed_count += usize::from(now_ms - sent_ms > 500);
+                unreported_count += usize::from(now_ms - sent_ms > 500 && reported_ms == 0);
+                // A reader that is as fast as the sender falls behind by as much as the wait has fallen.
+                max_wait_ms = max_wait_ms.max(now_ms - sent_ms);
+                let lag_ms = max_wait_ms - (now_ms - sent_ms);
+                max_reported_ms = max_reported_ms.max(reported_ms);
+                assert!(lag_ms <= max_reported_ms + 510, "lag_ms = {lag_ms}, max_reported_ms = {max_reported_ms}");
+            }
             fault.take_if(|_| now_ms == 6000).into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
             if now_ms == 6900 {
                 assert_eq!(count_informed_hosts(&simulation), HOST_COUNT, "loss_probability = {loss_probability}");
@@ -68,10 +76,12 @@ fn daemon_that_is_admitted_during_a_delay_gets_its_report() {
     (0..100).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g"], 1000)));
     simulation.run_for(2 * SECOND);
     simulation.cluster.heal_fault(loss);
-    simulation
-        .wait_until("the report is ordered", 2 * SECOND, |cluster| cluster.is_send_delay_reported(origin, origin));
+    simulation.wait_until("the report is ordered", 2 * SECOND, |cluster| {
+        cluster.get_reported_send_delay(origin, origin) >= 2 * SECOND
+    });
     simulation.cluster.heal_fault(crash);
-    simulation
-        .wait_until("the report is repeated", SECOND, |cluster| cluster.is_send_delay_reported(restarted_host, origin));
+    simulation.wait_until("the report is repeated", SECOND, |cluster| {
+        cluster.get_reported_send_delay(restarted_host, origin) >= 2 * SECOND
+    });
     simulation.finish_run();
 }

@@ -271,18 +271,18 @@ fn leaf_that_crashes_during_a_loss_of_the_quorum_is_not_resumed() {
     simulation.wait_until("the client has a notice", 7 * SECOND, |cluster| !cluster.is_open(client));
 }
 
-/// Returns in how many of the next `sample_count` intervals of 100 ms the first leaf has a report of a low lag.
-fn count_low_lag_samples(loaded: &mut LoadedCluster, sample_count: usize) -> usize {
-    let take_sample = |_: &usize| {
+/// Returns the lag that the suspended first leaf is told after each of the next `sample_count` intervals of 100 ms.
+fn sample_reported_lags(loaded: &mut LoadedCluster, sample_count: usize) -> Vec<Duration> {
+    let take_sample = |_| {
         loaded.simulation.run_for(100 * MILLISECOND);
         assert_eq!(loaded.simulation.cluster.get_status(loaded.leaves[0]).state, State::Suspended);
-        loaded.simulation.cluster.is_low_lag_reported(loaded.leaves[0])
+        loaded.simulation.cluster.get_reported_lag(loaded.leaves[0])
     };
-    (0..sample_count).filter(take_sample).count()
+    (0..sample_count).map(take_sample).collect()
 }
 
 #[test]
-fn suspended_leaf_learns_whether_its_stream_has_delayed_items() {
+fn suspended_leaf_learns_the_lag_of_its_stream_from_every_upstream() {
     for seed in 0..2 {
         let mut loaded = start_with_backlog(seed, MILLISECOND, build_small_workload());
         let delay = Impairment::Delay { probability: 1.0, min: 150 * MILLISECOND, max: 150 * MILLISECOND };
@@ -290,13 +290,17 @@ fn suspended_leaf_learns_whether_its_stream_has_delayed_items() {
         loaded.simulation.cluster.inject_fault(fault);
         loaded.simulation.run_for(5 * SECOND);
         // The leaf moves to another upstream about every 4 s, which delays its items.
-        let low_lag_count = count_low_lag_samples(&mut loaded, 80);
-        assert!(low_lag_count >= 40, "low_lag_count = {low_lag_count}");
+        let lags = sample_reported_lags(&mut loaded, 80);
+        assert!(lags.iter().filter(|&&lag| lag <= 500 * MILLISECOND).count() >= 40, "lags = {lags:?}");
+        assert!(lags.iter().all(|lag| (150 * MILLISECOND..3 * SECOND).contains(lag)), "lags = {lags:?}");
         let rate_limit = Impairment::RateLimit { kilobits_per_second: 100, queue_bytes: 4 << 10 };
         let fault = impair_first_leaf(&loaded, rate_limit);
         loaded.simulation.cluster.inject_fault(fault);
         loaded.simulation.run_for(2 * SECOND);
-        assert_eq!(count_low_lag_samples(&mut loaded, 50), 0);
+        // Hardly any item passes that link, so the lag grows with the time.
+        let lags = sample_reported_lags(&mut loaded, 50);
+        assert!(lags.iter().all(|&lag| lag > 500 * MILLISECOND), "lags = {lags:?}");
+        assert!((6 * SECOND..9 * SECOND).contains(&lags[49]), "lags = {lags:?}");
         loaded.finish_run();
     }
 }

@@ -428,7 +428,9 @@ impl Delivery {
             ClusterItem::TailProposal(cut) => clients.tail.handle_proposal(cut),
             ClusterItem::TailCommit(cut) => clients.tail.handle_commit(context.output, cut),
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
-            ClusterItem::SendDelay { daemon, is_delayed } => context.output.report_send_delay(&daemon, is_delayed),
+            ClusterItem::SendDelay { daemon, delay_ms } => {
+                context.output.report_send_delay(&daemon, std::time::Duration::from_millis(delay_ms.into()))
+            }
             ClusterItem::PositionSum(_) | ClusterItem::RoundStart => {}
             ClusterItem::RoundEnd(position) => clients.end_confirmation_round(context.output, position),
             ClusterItem::Departure(DepartureUpdate::Incomplete(ids)) => clients.begin_departures(&ids),

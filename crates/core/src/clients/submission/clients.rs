@@ -389,8 +389,8 @@ impl Clients {
 
     #[inline]
     fn submit_delay_report_if_due(&mut self) {
-        if let Some(is_delayed) = self.delay_reporter.take_report(self.pending_bytes) {
-            self.origin.push_record(RecordType::SendDelay, &[&[is_delayed.into()]]);
+        if let Some(delay_ms) = self.delay_reporter.take_report(self.pending_bytes) {
+            self.origin.push_record(RecordType::SendDelay, &[&delay_ms.to_le_bytes()]);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Decides when a daemon reports that its sends are delayed. See `journal/bug-924-lossy-origin-evicts-reader.md`.
 //!
-//! Delayed sends arrive in a burst, which their recipients' daemons exempt from the receive limits. A report is one of the
+//! Delayed sends arrive in a burst, so their delay extends the allowed lag of every reader. A report is one of the
 //! origin's records, so in every stream it precedes the sends that were accepted after it.
 
 use std::time::Duration;
@@ -16,9 +16,10 @@ const MIN_BACKLOG_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct DelayReporter {
-    is_delayed: bool,
+    /// At least the longest wait of the present delay, or 0 without one. It doubles that wait, so few reports follow it.
+    delay_ms: u32,
     /// The value of the last report.
-    is_reported: bool,
+    reported_ms: u32,
     min_end: Time,
     /// Until then a backlog prolongs the delay: further sends have waited in the clients' queues, and for windows.
     max_end: Time,
@@ -28,18 +29,27 @@ impl DelayReporter {
     /// `delay` is how long the oldest unordered request has waited, and `pending_bytes` the cost of all of them.
     pub fn record_delay(&mut self, now: Time, delay: Duration, pending_bytes: usize) {
         if delay >= MIN_DELAY {
-            (self.min_end, self.max_end) = (now + MIN_RECOVERY_TIME, self.max_end.max(now + delay));
+            self.min_end = now + MIN_RECOVERY_TIME;
+            self.max_end = self.max_end.max(now + delay);
+            if delay.as_millis() > self.delay_ms.into() {
+                self.delay_ms = (2 * delay).as_millis().try_into().unwrap_or(u32::MAX);
+            }
         }
-        self.is_delayed =
-            now < self.min_end || (self.is_delayed && pending_bytes >= MIN_BACKLOG_BYTES && now < self.max_end);
+        let is_prolonged = pending_bytes >= MIN_BACKLOG_BYTES && now < self.max_end;
+        if now >= self.min_end && !is_prolonged {
+            self.delay_ms = 0;
+        }
     }
 
     /// Returns the value of the report that is due, if any.
     #[inline]
-    pub fn take_report(&mut self, pending_bytes: usize) -> Option<bool> {
-        let is_due = self.is_delayed != self.is_reported && (self.is_reported || pending_bytes >= MIN_BACKLOG_BYTES);
-        self.is_reported ^= is_due;
-        is_due.then_some(self.is_delayed)
+    pub fn take_report(&mut self, pending_bytes: usize) -> Option<u32> {
+        let is_significant = self.reported_ms > 0 || pending_bytes >= MIN_BACKLOG_BYTES;
+        if self.delay_ms == self.reported_ms || !is_significant {
+            return None;
+        }
+        self.reported_ms = self.delay_ms;
+        Some(self.delay_ms)
     }
 }
 
@@ -48,19 +58,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delay_is_reported_once_and_ends_with_its_backlog_or_after_its_own_length() {
+    fn delay_is_reported_at_each_doubling_and_ends_with_its_backlog_or_after_its_own_length() {
         let mut reporter = DelayReporter::default();
         for (now_ms, delay_ms, pending_bytes, expected_report) in [
             (0, 499, 1 << 20, None),
             (1000, 1000, 1000, None),
-            (2000, 2000, 1 << 20, Some(true)),
-            (5000, 5000, 1 << 20, None),
+            (2000, 2000, 1 << 20, Some(2000)),
+            (2001, 2001, 1 << 20, Some(4002)),
+            (4000, 4000, 1 << 20, None),
+            (5000, 5000, 1 << 20, Some(10_000)),
             (5999, 0, 0, None),
             (7000, 0, 1 << 20, None),
-            (7001, 0, 0, Some(false)),
+            (7001, 0, 0, Some(0)),
             (7002, 0, 1 << 20, None),
-            (20_000, 3000, 1 << 20, Some(true)),
-            (23_000, 0, 1 << 20, Some(false)),
+            (20_000, 3000, 1 << 20, Some(6000)),
+            (23_000, 0, 1 << 20, Some(0)),
         ] {
             let now = Time(0) + Duration::from_millis(now_ms);
             reporter.record_delay(now, Duration::from_millis(delay_ms), pending_bytes);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::lag_tracker::LagTracker;
 use super::leaf_verdict::{
     Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_late_threshold,
 };
@@ -24,6 +25,7 @@ use crate::transport::context::Context;
 
 pub(crate) struct LeafFailureDetector {
     pub progress_tracker: ProgressTracker,
+    lag_tracker: LagTracker,
     tick_at: Time,
     retention_limiter: RetentionLimiter,
     /// The last visit with a quorum that did not depend on stopping daemons.
@@ -40,6 +42,7 @@ impl LeafFailureDetector {
     pub fn new(now: Time, progress_tracker: ProgressTracker) -> Self {
         Self {
             progress_tracker,
+            lag_tracker: LagTracker::default(),
             tick_at: now,
             retention_limiter: RetentionLimiter::default(),
             quorum_at: None,
@@ -85,6 +88,7 @@ impl LeafFailureDetector {
             || store.archive.get_byte_count() > 0;
         if !is_needed {
             self.progress_tracker.clear_progress();
+            self.lag_tracker = LagTracker::default();
         }
         self.retention_limiter.poll_compaction(context, sequencer, &mut store.archive, payloads);
         if !is_needed
@@ -95,6 +99,7 @@ impl LeafFailureDetector {
         {
             return None;
         }
+        self.lag_tracker.update_lags(context, sequencer, streams);
         for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.delivery_state.is_behind()

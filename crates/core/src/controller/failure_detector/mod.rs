@@ -1,5 +1,6 @@
 //! Decides that a daemon is silent, slow or lossy. `placement` and the sequencer act on the result.
 
+mod lag_tracker;
 mod lateness;
 mod leaf_detector;
 mod leaf_verdict;

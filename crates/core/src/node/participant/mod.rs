@@ -17,7 +17,6 @@ use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed,
 use crate::format::host_list::HostList;
 use crate::format::messages::admission::{Applicant, GenerationReply};
 use crate::format::messages::probes::CheckMessage;
-use crate::format::rollback::Watermark;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
 use crate::node::discovery::send_probe;
@@ -37,8 +36,6 @@ const MAX_ORDINARY_REQUEST_COUNT: u32 = 10;
 const MIN_BACKLOG_BYTES: usize = 64 << 10;
 /// The limit of `Participant::other_generations`.
 const MAX_OTHER_GENERATION_COUNT: usize = 64;
-/// The items behind an older gap of the stream count as delayed, whatever lag the upstream states.
-const MAX_LOW_LAG_GAP_AGE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Participant {
     pub generation: u64,
@@ -257,10 +254,8 @@ impl Participant {
             return Ok(());
         }
         (self.heard_at, self.is_reported_suspended) = (context.now, header.watermark.is_suspended != 0);
-        if self.is_reported_suspended {
-            let is_low = header.watermark.is_suspended == Watermark::SUSPENDED_WITH_LOW_LAG
-                && uplink.receiver.estimate_gap_age(context) < MAX_LOW_LAG_GAP_AGE;
-            context.output.report_stream_lag(context.get_real_time(), is_low);
+        if let Some(lag) = header.watermark.decode_lag() {
+            context.output.report_stream_lag(context.get_real_time(), lag);
         }
         self.record_stall.record_watermark(header.watermark.next_origin_seq.get());
         uplink.handle_datagram(context, header, body)
@@ -502,7 +497,7 @@ impl Participant {
         }
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
-        clients.record_send_delay(context.now, delay);
+        clients.record_send_delay(context.get_real_time(), delay);
         clients
             .buffer_limit
             .set_congestion(delay > context.get_duration(Timeouts::MAX_BACKLOG_AGE), clients.pending_bytes);

@@ -30,9 +30,6 @@ const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 /// A daemon that takes its items at this rate, 200 Mbit/s, is not late however many there are.
 const MIN_BYTES_PER_MICROSECOND: u64 = 25;
 
-/// See [`DaemonStream::has_low_lag`]. It does not scale with `suspicion_timeout`, because the receive limits do not.
-const MAX_LOW_LAG: Duration = Duration::from_millis(500);
-
 /// See [`DaemonStream::is_awaiting_first_answer`].
 const MAX_UNANSWERED_BYTES: usize = 8 << 10;
 
@@ -114,6 +111,8 @@ pub(crate) struct DaemonStream {
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested without an answer.
     pub are_records_lost: bool,
+    /// The `Watermark::is_suspended` that states the lag of the daemon, while that is suspended.
+    pub encoded_lag: u8,
     /// The payload for which this upstream has requested the daemon's removal.
     pub abandoned_payload: Option<(String, AwaitedPayload)>,
 }
@@ -148,6 +147,7 @@ impl DaemonStream {
             silent_at: None,
             healthy_since: None,
             are_records_lost: false,
+            encoded_lag: 1,
             abandoned_payload: None,
         }
     }
@@ -262,12 +262,6 @@ impl DaemonStream {
     /// The age of the oldest item that the daemon has not acknowledged.
     pub fn get_lag(&self, context: &Context) -> Duration {
         context.measure_detector_time(self.get_oldest_item_time(context.now))
-    }
-
-    /// Whether no unacknowledged item is older than `MAX_LOW_LAG`. The items that precede this stream count from its
-    /// opening, and those of a backlog that has ended count from their checkpoints.
-    pub(super) fn has_low_lag(&self, now: Time) -> bool {
-        now - self.opened_at > MAX_LOW_LAG && now - self.get_oldest_item_time(now) <= MAX_LOW_LAG
     }
 
     /// Returns the longest time that an item has been overdue since the last call. A wait for a payload does not count.

@@ -17,7 +17,6 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item_index::Item;
 use crate::format::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
-use crate::format::rollback::Watermark;
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
 use crate::transport::context::Context;
 use crate::transport::founder_load::compute_timer_factor;
@@ -159,12 +158,10 @@ impl Streams {
             let appended_position = stream.backlog.map_or(sequencer.position, |backlog| backlog.position);
             stream.meter.observe_items(context, sequencer.position, appended_position);
             stream.channel.is_quorum_lost = !sequencer.has_quorum || self.is_lease_lapsed;
-            stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
+            let is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot);
+            stream.channel.watermark.is_suspended = if is_suspended { stream.encoded_lag } else { 0 };
             stream.update_acked_position(context, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
-            if stream.channel.watermark.is_suspended != 0 && stream.has_low_lag(context.now) {
-                stream.channel.watermark.is_suspended = Watermark::SUSPENDED_WITH_LOW_LAG;
-            }
         }
     }
 

@@ -71,7 +71,7 @@ pub(crate) struct Daemon {
     /// The last host list that this daemon proposed, while the cluster uses another.
     pub(in crate::sequencer) proposed_hosts: Option<HostListRecord>,
     /// The value of its last [`RecordType::SendDelay`](crate::format::record::RecordType::SendDelay).
-    pub(in crate::sequencer) has_send_delay: bool,
+    pub(in crate::sequencer) send_delay_ms: u32,
 }
 
 impl Daemon {
@@ -216,7 +216,7 @@ impl Sequencer {
             partial_body: Vec::new(),
             partial_start: None,
             proposed_hosts: None,
-            has_send_delay: false,
+            send_delay_ms: 0,
             identity,
         });
         self.attach_new_daemon(slot);

@@ -67,7 +67,7 @@ fn stop_during_catch_up(receive_budget_bytes: usize, reader_count: usize, payloa
     let mut fixture = create_fixture(receive_budget_bytes);
     fixture.clients.options.limits.receive_limit_bytes = 1 << 20;
     let mut readers = fixture.connect_readers(Transport::SharedMemory, reader_count);
-    fixture.clients.report_send_delay(ORIGIN_NAME, true);
+    fixture.clients.report_send_delay(ORIGIN_NAME, 10 * SECOND);
     fixture.deliver_messages(&mut readers, payload_bytes, 4 << 20);
     readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped));
     while !fixture.clients.is_drained() {
@@ -100,7 +100,9 @@ fn backlog_file_continues_the_fragments_in_a_queue() {
     fixture.deliver_messages(&mut readers, 1 << 20, 2 << 20);
     let key = readers[0].key;
     fixture.clients.end_client(key, NoticeReason::DaemonStopped);
-    assert!(fixture.clients.connections[key].deferred.get_first_frame().is_some_and(|(_, offset)| offset > 0));
+    assert!(
+        fixture.clients.connections[key].receive_queue.deferred.get_first_frame().is_some_and(|(_, offset)| offset > 0)
+    );
     fixture.clients.receive_charge.kernel_bytes -= other_bytes;
     fixture.clients.pass_backlog_file(key, NoticeReason::DaemonStopped).unwrap();
     // The socket is readable before the notice, which must not count as the daemon's crash.

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use ordercast::{ConnectOptions, Connection, Error, Event, Service, Transport};
-use ordercast_core::status::{self, State};
+use ordercast_core::status::{self, State, SuspensionReason};
 use ordercast_core::{ClientKey, Node, Output, Time};
 use ordercast_wire::event::{MESSAGE_FRAME, Member, NoticeReason};
 use ordercast_wire::frame::write_frame;
@@ -88,9 +88,9 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let socket_path = Some(directory.path().join("daemon.sock"));
         let config = ConfigSource { socket_path, ..Default::default() }.load_config().unwrap();
-        let (mut options, now) = (config.get_client_options(), Time(0));
+        let (mut options, now) = (config.get_client_options(), Time(0) + Duration::from_secs(1000));
         options.limits = limits;
-        let (clients, node) = (Clients::bind(options, now).unwrap(), Node::new(config.node, 1, now));
+        let (clients, node) = (Clients::bind(options, now).unwrap(), Node::new(config.node, 1, Time(0)));
         Self {
             clients,
             node,
@@ -132,12 +132,43 @@ impl Fixture {
     pub fn run_iterations(&mut self, duration: Duration) {
         self.now = self.now + duration;
         loop {
+            self.clients.update_delivery_delay(self.now, self.now, self.state);
             self.clients.poll_input(self.now, &mut self.node);
-            self.clients.update_catch_up(self.now, self.now, self.state);
             if self.clients.flush_output(self.now, &mut self.node) > self.now {
                 return;
             }
         }
+    }
+
+    /// Advances the clock by `duration`, in which the process does not run.
+    pub fn pause_daemon(&mut self, duration: Duration) {
+        let deadline = self.now;
+        self.now = deadline + duration;
+        self.clients.update_delivery_delay(self.now, deadline, self.state);
+    }
+
+    /// Suspends the daemon if it is active, and reports that its stream has `lag`.
+    pub fn report_lag(&mut self, lag: Duration) {
+        if std::mem::replace(&mut self.state, State::Suspended) != State::Suspended {
+            let daemon = self.clients.options.daemon_name.clone();
+            self.clients.handle_cluster_event(&status::Event::Suspension { daemon, reason: SuspensionReason::Silent });
+        }
+        self.clients.report_stream_lag(self.now, lag);
+        self.run_iterations(Duration::ZERO);
+    }
+
+    pub fn resume_daemon(&mut self) {
+        self.state = State::Active;
+        let daemon = self.clients.options.daemon_name.clone();
+        self.clients.handle_cluster_event(&status::Event::Resumption { daemon });
+        self.run_iterations(Duration::ZERO);
+    }
+
+    /// Delivers 4 MiB between the daemon's suspension with `lag` and its resumption.
+    pub fn deliver_catch_up(&mut self, readers: &mut [Reader], payload_bytes: usize, lag: Duration) {
+        self.report_lag(lag);
+        self.deliver_messages(readers, payload_bytes, 4 << 20);
+        self.resume_daemon();
     }
 
     pub fn is_connected(&self, reader: &Reader) -> bool {

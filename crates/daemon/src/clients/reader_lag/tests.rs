@@ -1,0 +1,169 @@
+//! Properties of the rule, for random delays, pauses and readers. Sizes are in bytes, and a step is 10 ms.
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(10);
+const STEPS_PER_SECOND: u64 = 100;
+const GROUP_BYTES_PER_STEP: u64 = 1000;
+const SEED_COUNT: u64 = 1000;
+
+/// A recurring period of `length` steps at the end of each `interval`.
+#[derive(Clone, Copy, Debug)]
+struct Recurrence {
+    length: u64,
+    interval: u64,
+}
+
+impl Recurrence {
+    /// Half of the results have no period. The others cover up to `max_share` of the time.
+    fn draw_recurrence(random: &mut fastrand::Rng, max_share: f64) -> Self {
+        let interval = [30, 100, 700, 3000][random.usize(..4)];
+        let share = if random.bool() { max_share * random.f64() } else { 0.0 };
+        Self { length: (share * interval as f64) as u64, interval }
+    }
+
+    /// Returns how many steps of a period precede `step`, if one includes it.
+    fn measure_age(self, step: u64) -> Option<u64> {
+        (step % self.interval).checked_sub(self.interval - self.length)
+    }
+}
+
+#[derive(Debug)]
+struct Scenario {
+    limit_bytes: u64,
+    reader_bytes_per_step: u64,
+    /// The events of an outage arrive at its end.
+    outages: Recurrence,
+    /// Likewise for a pause of the daemon, during which the reader has only what its library has taken.
+    pauses: Recurrence,
+    /// The delay of all events besides those, in steps.
+    steady_delay: u64,
+    /// What the reader's library takes from the daemon in advance, once in each `read_ahead_interval`.
+    read_ahead_bytes: u64,
+    read_ahead_interval: u64,
+    /// The rule is checked at each delivery, or only once a second.
+    is_checked_at_delivery: bool,
+}
+
+impl Scenario {
+    fn draw_scenario(seed: u64, reader_percent: std::ops::RangeInclusive<u64>) -> Self {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let limit_bytes = 10_000 << random.u32(..8);
+        Self {
+            limit_bytes,
+            reader_bytes_per_step: GROUP_BYTES_PER_STEP * random.u64(reader_percent) / 100,
+            outages: Recurrence::draw_recurrence(random, 0.9),
+            pauses: Recurrence::draw_recurrence(random, 0.75),
+            steady_delay: random.u64(..2) * random.u64(..500),
+            read_ahead_bytes: random.u64(..2) * random.u64(..=limit_bytes),
+            read_ahead_interval: random.u64(1..2000),
+            is_checked_at_delivery: random.bool(),
+        }
+    }
+
+    /// The longest that an event is delayed. An outage can end in a pause, and a pause in an outage.
+    fn get_max_delay(&self) -> u64 {
+        self.steady_delay + self.outages.length + 2 * self.pauses.length
+    }
+
+    /// Returns the unread bytes at the disconnect, if there is one within `step_count`.
+    fn run_until_disconnect(&self, step_count: u64) -> Option<u64> {
+        let mut clock = DeliveryClock::default();
+        let mut lag = ReaderLag::new(clock);
+        let (mut delivered_steps, mut taken_bytes, mut read_bytes, mut delay_end) = (0, 0, 0, 0);
+        for step in 0..step_count {
+            if self.pauses.measure_age(step).is_some() {
+                clock.paused_time += STEP;
+                read_bytes = u64::min(taken_bytes, read_bytes + self.reader_bytes_per_step);
+                continue;
+            }
+            clock.running_time += STEP;
+            if self.outages.measure_age(step).is_none() {
+                delay_end = delay_end.max(2 * step - delivered_steps);
+                delivered_steps = step.saturating_sub(self.steady_delay);
+            }
+            clock.delay = STEP * delay_end.saturating_sub(step) as u32;
+            let delivered_bytes = delivered_steps * GROUP_BYTES_PER_STEP;
+            read_bytes = delivered_bytes.min(read_bytes + self.reader_bytes_per_step);
+            let read_ahead_bytes = if step % self.read_ahead_interval == 0 { self.read_ahead_bytes } else { 0 };
+            taken_bytes = (read_bytes + read_ahead_bytes).clamp(taken_bytes, delivered_bytes);
+            if self.is_checked_at_delivery || clock.running_time.subsec_millis() == 0 {
+                let unread_bytes = delivered_bytes - taken_bytes;
+                let is_over_limit = unread_bytes > self.limit_bytes;
+                let backlog = Backlog { delivered_bytes, unread_bytes, is_over_limit, awaits_reader: unread_bytes > 0 };
+                match check_reader_lag(lag, clock, backlog) {
+                    Ok(next_lag) => lag = next_lag,
+                    Err(SlowReader) => return Some(unread_bytes),
+                }
+            }
+        }
+        None
+    }
+}
+
+#[test]
+fn reader_that_is_as_fast_as_its_groups_is_never_disconnected() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::draw_scenario(seed, 100..=100);
+        // Such a reader never recovers the time of a pause, and a read-ahead hides that it has not.
+        scenario.read_ahead_bytes *= u64::from(scenario.pauses.length == 0);
+        assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
+    }
+}
+
+#[test]
+fn faster_reader_is_never_disconnected() {
+    for seed in 0..SEED_COUNT {
+        let scenario = Scenario::draw_scenario(seed, 105..=200);
+        assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
+    }
+}
+
+#[test]
+fn slower_reader_is_disconnected_above_its_limit_however_often_faults_recur() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::draw_scenario(seed, 0..=95);
+        // What a library's buffer supplies during a pause looks like a faster reader that has waited for a refill.
+        scenario.read_ahead_bytes *= u64::from(scenario.pauses.length == 0);
+        let unread_bytes = scenario.run_until_disconnect(100_000 * STEPS_PER_SECOND);
+        assert!(unread_bytes.is_some_and(|bytes| bytes > scenario.limit_bytes), "seed = {seed}, {scenario:?}");
+    }
+}
+
+/// The bound has the allowed lag twice, because an event's wait is measured from the next checkpoint, and two checks.
+#[test]
+fn backlog_of_a_slower_reader_is_bounded_by_the_longest_delay() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::draw_scenario(seed, 0..=80);
+        scenario.pauses.length = 0;
+        let max_wait = 2 * (STEPS_PER_SECOND + scenario.get_max_delay()) + 2 * STEPS_PER_SECOND;
+        let max_bytes = scenario.limit_bytes + (max_wait + scenario.get_max_delay()) * GROUP_BYTES_PER_STEP;
+        let unread_bytes = scenario.run_until_disconnect(100_000 * STEPS_PER_SECOND);
+        assert!(unread_bytes.is_some_and(|bytes| bytes <= max_bytes), "seed = {seed}, {unread_bytes:?}, {scenario:?}");
+    }
+}
+
+/// Returns after how many seconds a reader is disconnected that keeps up for `healthy_s` after a delay of 20 s, and then stalls.
+fn measure_stall_until_disconnect(healthy_s: u64, awaits_reader: bool) -> Option<u64> {
+    let mut lag = ReaderLag::new(DeliveryClock::default());
+    for now_s in 0..healthy_s + 100 {
+        let delay = Duration::from_secs(if now_s == 0 { 20 } else { 0 });
+        let clock = DeliveryClock { running_time: Duration::from_secs(now_s), paused_time: Duration::ZERO, delay };
+        let unread_bytes = (now_s + 1).saturating_sub(healthy_s);
+        let backlog =
+            Backlog { delivered_bytes: now_s + 1, unread_bytes, is_over_limit: unread_bytes > 0, awaits_reader };
+        let Ok(next_lag) = check_reader_lag(lag, clock, backlog) else { return Some(now_s - healthy_s) };
+        lag = next_lag;
+    }
+    None
+}
+
+#[test]
+fn delay_stops_extending_the_allowed_lag_once_the_reader_has_kept_up_for_that_long() {
+    assert_eq!([5, 30].map(|healthy_s| measure_stall_until_disconnect(healthy_s, true)), [Some(22), Some(2)]);
+}
+
+#[test]
+fn events_that_wait_for_the_daemon_disconnect_nobody() {
+    assert_eq!(measure_stall_until_disconnect(30, false), None);
+}

@@ -1,0 +1,118 @@
+//! One connection's account of its unread events: those that wait in the daemon, their limit, and the reader's lag.
+
+use std::time::Duration;
+
+use super::output::Output;
+use super::reader_lag::{Backlog, DeliveryClock, ReaderLag, SlowReader, check_reader_lag};
+use super::shared_frames::DeferredFrames;
+
+/// The initial value of `sharing_limit_bytes`.
+const SHARING_UNREAD_BYTES: usize = 256 << 10;
+/// A shared-memory client does not report that it has read, so the copy to a blocked queue is tried again. The interval
+/// doubles from the first value to the second, and starts again when the reader has emptied its queue.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The fields that a delivery uses come first, so that they share cache lines.
+#[repr(C)]
+pub struct ReceiveQueue {
+    limit_bytes: usize,
+    delivered_count: u64,
+    delivered_bytes: u64,
+    pub deferred: DeferredFrames,
+    /// While the daemon prefers shared frames, a shared-memory queue with this many unread bytes is blocked.
+    sharing_limit_bytes: usize,
+    /// The delay of the next copy to a blocked shared-memory queue.
+    retry_interval: Duration,
+    lag: ReaderLag,
+}
+
+impl ReceiveQueue {
+    pub fn new(limit_bytes: usize, clock: DeliveryClock) -> Self {
+        Self {
+            limit_bytes,
+            delivered_count: 0,
+            delivered_bytes: 0,
+            deferred: DeferredFrames::default(),
+            sharing_limit_bytes: SHARING_UNREAD_BYTES,
+            retry_interval: MIN_RETRY_INTERVAL,
+            lag: ReaderLag::new(clock),
+        }
+    }
+
+    #[inline]
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn get_delivered_count(&self) -> u64 {
+        self.delivered_count
+    }
+
+    pub fn get_delivered_bytes(&self) -> u64 {
+        self.delivered_bytes
+    }
+
+    /// Counts a frame that the output or `deferred` has taken.
+    #[inline]
+    pub fn record_delivery(&mut self, frame_bytes: usize) {
+        self.delivered_count += 1;
+        self.delivered_bytes += frame_bytes as u64;
+    }
+
+    /// Applies the rule for slow readers to the events here and in `output`.
+    pub fn check_lag(&mut self, output: &mut Output, clock: DeliveryClock) -> Result<(), SlowReader> {
+        let output_bytes = output.get_queued_bytes();
+        let unread_bytes = output_bytes + self.deferred.get_byte_count();
+        let has_unread_queue = matches!(output, Output::Queue(_)) && output_bytes > 0;
+        let backlog = Backlog {
+            delivered_bytes: self.delivered_bytes,
+            unread_bytes: unread_bytes as u64,
+            // One event may exceed the limit.
+            is_over_limit: unread_bytes > self.limit_bytes && self.deferred.get_frame_count() > 1,
+            awaits_reader: has_unread_queue || self.deferred.is_blocked(),
+        };
+        self.lag = check_reader_lag(self.lag, clock, backlog)?;
+        Ok(())
+    }
+
+    #[inline]
+    pub fn get_sharing_limit_bytes(&self) -> usize {
+        self.sharing_limit_bytes
+    }
+
+    /// Whether the reader has emptied its blocked shared-memory queue since [`Self::reset_sharing_limit`].
+    #[inline]
+    pub fn has_emptied_queue(&self) -> bool {
+        self.sharing_limit_bytes > SHARING_UNREAD_BYTES
+    }
+
+    pub fn reset_sharing_limit(&mut self) {
+        self.sharing_limit_bytes = SHARING_UNREAD_BYTES;
+    }
+
+    /// Notes that the shared-memory queue has no space, and returns the delay of the next copy.
+    pub fn block_copies(&mut self) -> Duration {
+        self.deferred.set_blocked(true);
+        let next_interval = MAX_RETRY_INTERVAL.min(2 * self.retry_interval);
+        std::mem::replace(&mut self.retry_interval, next_interval)
+    }
+
+    /// Whether the shared-memory queue has stayed blocked through the first retries.
+    pub fn is_long_blocked(&self) -> bool {
+        self.deferred.is_blocked() && self.retry_interval == MAX_RETRY_INTERVAL
+    }
+
+    /// Notes a copy of `byte_count` deferred bytes to the shared-memory queue. `was_empty` is its state before the time slice.
+    pub fn record_copy(&mut self, byte_count: usize, was_empty: bool) {
+        if was_empty && self.deferred.is_blocked() {
+            // A client that polls has found no further event, although these were due.
+            self.sharing_limit_bytes = self.limit_bytes.min(self.sharing_limit_bytes + self.deferred.get_byte_count());
+        }
+        if was_empty {
+            self.retry_interval = MIN_RETRY_INTERVAL;
+        }
+        self.deferred.set_blocked(false);
+        self.deferred.consume_bytes(byte_count);
+    }
+}
