@@ -60,6 +60,18 @@ type Message struct {
 	// Groups has all destinations that the sender named.
 	Groups  []string
 	Payload []byte
+	// frame is the reusable buffer of a payload that has arrived in fragments.
+	frame []byte
+}
+
+// Release lets a later message reuse the memory of Payload, which it sets to nil. It is optional, and halves the cost of
+// receiving large messages. No slice of the payload and no copy of m may be used afterwards.
+func (m *Message) Release() {
+	if frame := m.frame; frame != nil {
+		releasedFrames.Put(&frame)
+	}
+	m.frame = nil
+	m.Payload = nil
 }
 
 // View is a change of one group's membership.

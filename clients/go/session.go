@@ -1,9 +1,24 @@
 package ordercast
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"sync"
+)
 
 // maxFragmentReservationBytes bounds the memory that a length field alone can allocate. A longer view grows its buffer.
 const maxFragmentReservationBytes = 2 << 20
+
+// releasedFrames has the buffers of [Message.Release], as *[]byte.
+var releasedFrames sync.Pool
+
+// allocateFrame returns an empty buffer. It reuses none above twice frameBytes, which is all that the queue counts.
+func allocateFrame(frameBytes int) []byte {
+	frame, _ := releasedFrames.Get().(*[]byte)
+	if frame != nil && cap(*frame) >= frameBytes && cap(*frame) <= 2*frameBytes {
+		return (*frame)[:0]
+	}
+	return make([]byte, 0, frameBytes)
+}
 
 // session turns the daemon's bytes into a queue of events, and keeps the flow control state. It does no I/O.
 type session struct {
@@ -76,7 +91,7 @@ func (s *session) handleFrame(frameType byte, body []byte) error {
 		if s.fragments != nil {
 			return newProtocolError("a frame of type %#02x is between fragments", frameType)
 		}
-		return s.handleEvent(frameType, body, true)
+		return s.handleEvent(frameType, body, nil)
 	}
 	return reader.checkFields(frameType)
 }
@@ -84,7 +99,7 @@ func (s *session) handleFrame(frameType byte, body []byte) error {
 func (s *session) handleFragment(body []byte) error {
 	if s.fragments == nil && len(body) >= lengthBytes {
 		if length := binary.LittleEndian.Uint32(body); length <= maxFragmentReservationBytes {
-			s.fragments = make([]byte, 0, lengthBytes+length)
+			s.fragments = allocateFrame(lengthBytes + int(length))
 		}
 	}
 	s.fragments = append(s.fragments, body...)
@@ -99,17 +114,18 @@ func (s *session) handleFragment(body []byte) error {
 		return newProtocolError("the fragments have %d bytes, expected %d", len(frame), frameBytes)
 	}
 	s.fragments = nil
-	return s.handleEvent(frame[lengthBytes], frame[headerBytes:], false)
+	return s.handleEvent(frame[lengthBytes], frame[headerBytes:], frame)
 }
 
-// handleEvent queues an event. isBorrowed means that the next read overwrites body.
-func (s *session) handleEvent(frameType byte, body []byte, isBorrowed bool) error {
+// handleEvent queues an event. body is a slice of ownedFrame, or if that is nil, the next read overwrites it.
+func (s *session) handleEvent(frameType byte, body []byte, ownedFrame []byte) error {
 	reader := fieldReader{rest: body}
 	next := entry{frameBytes: uint64(headerBytes + len(body))}
 	switch frameType {
 	case messageFrame:
 		message := reader.readMessage(s.generation)
-		if isBorrowed {
+		message.frame = ownedFrame
+		if ownedFrame == nil {
 			payload := make([]byte, len(reader.rest))
 			copy(payload, reader.rest)
 			message.Payload = payload

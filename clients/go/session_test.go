@@ -53,7 +53,7 @@ func TestEventsMatchTheSpecificationAtEverySplit(t *testing.T) {
 		requireError(t, err, nil)
 		copy(buffer, make([]byte, len(buffer)))
 		requireEqual(t, s.takeEntry().event, &View{Cursor{7, 8}, CauseJoin, "g", members, members})
-		requireEqual(t, s.takeEntry().event, &Message{Cursor{7, 10}, members[0], Agreed, testGroups, []byte("hi")})
+		requireEqual(t, s.takeEntry().event, &Message{Cursor{7, 10}, members[0], Agreed, testGroups, []byte("hi"), nil})
 		requireEqual(t, []uint64{s.confirmedBytes, s.queuedBytes}, []uint64{263, 0})
 	}
 }
@@ -67,6 +67,26 @@ func TestFragmentsOfAnySizeAreJoinedAcrossCredits(t *testing.T) {
 		_, err := s.handleFrames(append(input, encodeFrame(fragmentFrame, frame[splitIndex:])...))
 		requireError(t, err, nil)
 		requireEqual(t, s.takeEntry().event.(*Message).Payload, payload)
+	}
+}
+
+func TestReleaseChangesNoOtherMessage(t *testing.T) {
+	var s session
+	var keptMessages []*Message
+	for index := 0; index < 100; index++ {
+		payload := bytes.Repeat([]byte{byte(index)}, 200-index)
+		_, err := s.handleFrames(encodeFrame(fragmentFrame, encodeMessage(payload)))
+		requireError(t, err, nil)
+		message := s.takeEntry().event.(*Message)
+		if index%3 == 0 {
+			keptMessages = append(keptMessages, message)
+		} else {
+			message.Release()
+			message.Release()
+		}
+	}
+	for index, message := range keptMessages {
+		requireEqual(t, message.Payload, bytes.Repeat([]byte{byte(3 * index)}, 200-3*index))
 	}
 }
 

@@ -62,7 +62,10 @@ func main() {
 		if operation == "round-trip" {
 			requireSuccess(connection.Send(ctx, service, groups, payload))
 		}
-		requireResult(connection.Receive(ctx))
+		// The other libraries' programs also free each event.
+		if message, isMessage := requireResult(connection.Receive(ctx)).(*ordercast.Message); isMessage {
+			message.Release()
+		}
 	}
 	fmt.Println(time.Since(start).Seconds())
 	requireSuccess(connection.Close(ctx))
