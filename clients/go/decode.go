@@ -4,6 +4,7 @@ package ordercast
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"time"
 )
 
@@ -25,10 +26,25 @@ const (
 	maxFrameLength = 32769
 )
 
+// nameCache avoids an allocation for each name that recurs, as those of senders and groups do.
+type nameCache [64]string
+
+var nameSeed = maphash.MakeSeed()
+
+func (c *nameCache) internName(name []byte) string {
+	slot := &c[maphash.Bytes(nameSeed, name)%uint64(len(c))]
+	if *slot != string(name) {
+		*slot = string(name)
+	}
+	return *slot
+}
+
 // fieldReader consumes the fields of a frame's body. After a missing or invalid field, isInvalid stays true.
 type fieldReader struct {
 	rest      []byte
 	isInvalid bool
+	// names may be nil.
+	names *nameCache
 }
 
 func (r *fieldReader) readBytes(byteCount uint64) []byte {
@@ -71,7 +87,13 @@ func (r *fieldReader) readEnumeration(valueCount int) uint8 {
 
 func (r *fieldReader) readBool() bool { return r.readEnumeration(2) == 1 }
 
-func (r *fieldReader) readName() string { return string(r.readBytes(uint64(r.readUint8()))) }
+func (r *fieldReader) readName() string {
+	name := r.readBytes(uint64(r.readUint8()))
+	if r.names == nil {
+		return string(name)
+	}
+	return r.names.internName(name)
+}
 
 func (r *fieldReader) readMember() Member {
 	return Member{ConnectionID: r.readUint64(), IsSuspended: r.readBool(), Name: r.readName()}

@@ -31,6 +31,7 @@ type session struct {
 	// fragments is the start of an event's frame.
 	fragments    []byte
 	isDiscarding bool
+	names        nameCache
 
 	sentBytes      uint64
 	confirmedBytes uint64
@@ -119,7 +120,7 @@ func (s *session) handleFragment(body []byte) error {
 
 // handleEvent queues an event. body is a slice of ownedFrame, or if that is nil, the next read overwrites it.
 func (s *session) handleEvent(frameType byte, body []byte, ownedFrame []byte) error {
-	reader := fieldReader{rest: body}
+	reader := fieldReader{rest: body, names: &s.names}
 	next := entry{frameBytes: uint64(headerBytes + len(body))}
 	switch frameType {
 	case messageFrame:
