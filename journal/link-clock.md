@@ -55,6 +55,8 @@ Streams therefore keep their shared clock, and only feeds and links follow their
 
 **A mean over 32 samples** followed each safe message's burst to 43 leaves. At 15,000 sends/s without followers on `cloud` hosts, the p99 rose from 11.3 to 16.1 ms. With 256 samples and the smaller factor it was 11.7.
 
+**Any mean** also let one leaf with a delay of 80 ms lengthen the intervals of its upstream's other leaves: their longest wait rose from 14 to 26 ms in `late_leaves`. The controller now tracks the 60th percentile, which is about the mean of an exponential distribution.
+
 **An interval of half the shortest round trip even without a queue** changed nothing on `cloud` hosts, and was not kept.
 
 ## Not built

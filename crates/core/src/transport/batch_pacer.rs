@@ -18,13 +18,14 @@ const EXCESS_PER_INTERVAL: u32 = 16;
 const MAX_BASE_INTERVAL: Duration = Duration::from_millis(2);
 /// The queueing delay of a round trip between hosts that have idle CPUs.
 const NORMAL_QUEUEING_DELAY: Duration = Duration::from_micros(100);
+const PERCENTILE_STEP: Duration = Duration::from_micros(2);
 /// A burst of entries takes about this long to apply.
 const NORMAL_APPLY_LAG: Duration = Duration::from_millis(1);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct BatchPacer {
-    /// The smoothed queueing delay of all channels beyond the normal one. A multiple of it would sustain itself, because
+    /// The typical queueing delay of the channels beyond the normal one. A multiple of it would sustain itself, because
     /// it includes the time to process a batch.
     path_interval: Duration,
     /// The base interval for the backlog of unapplied entries, which no round trip shows.
@@ -37,11 +38,13 @@ pub(crate) struct BatchPacer {
 }
 
 impl BatchPacer {
-    /// The effect of one sample is limited, so that one stalled peer lengthens the others' intervals little.
+    /// The steps balance at the 60th percentile, so a minority of slow peers does not lengthen the others' intervals.
     #[inline]
     pub fn record_queueing_delay(&mut self, delay: Duration) {
-        let interval = delay.saturating_sub(NORMAL_QUEUEING_DELAY).min(2 * MAX_BASE_INTERVAL);
-        self.path_interval = (255 * self.path_interval + interval) / 256;
+        self.path_interval = match delay > NORMAL_QUEUEING_DELAY + self.path_interval {
+            true => (self.path_interval + 3 * PERCENTILE_STEP).min(MAX_BASE_INTERVAL),
+            false => self.path_interval.saturating_sub(2 * PERCENTILE_STEP),
+        };
     }
 
     #[inline]
