@@ -97,6 +97,12 @@ impl RequestReceiver {
         (1..=confirmed_bytes).contains(&threshold.load(SeqCst)) && threshold.swap(0, SeqCst) != 0
     }
 
+    /// Whether the client has asked for a wake-up by [`Self::confirm`].
+    #[inline]
+    pub fn awaits_confirmation(&self) -> bool {
+        self.queue.get_word(word::CONFIRMATION_THRESHOLD).load(SeqCst) != 0
+    }
+
     /// Whether the client waits for the daemon's send buffer to have space.
     #[inline]
     pub fn awaits_buffer_space(&self) -> bool {

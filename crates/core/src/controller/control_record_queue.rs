@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
+use super::round_urgency::RoundUrgency;
 use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{Control, Identity};
@@ -18,8 +19,6 @@ use crate::transport::founder_load::MAX_UNCONFIRMED_COUNT;
 
 /// Acknowledgements that no safe message or confirmation waits for only free memory, so they are sent this rarely.
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
-/// A confirmation round costs two datagrams for each host, so rounds are urgent only once in this time for each.
-const ROUND_INTERVAL_PER_HOST: Duration = Duration::from_nanos(12_500);
 const MAX_REQUESTS_PER_VISIT: usize = 64;
 
 #[derive(Default)]
@@ -27,10 +26,7 @@ pub(crate) struct ControlRecordQueue {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
     ack_at: Time,
-    /// The position of the running confirmation round, once its acknowledgements are urgent.
-    urgent_round_position: Option<u64>,
-    /// The earliest time at which those of the next round are.
-    urgent_round_at: Time,
+    round_urgency: RoundUrgency,
     round_query_at: Time,
 }
 
@@ -118,7 +114,7 @@ impl ControlRecordQueue {
 
     /// Whether a safe message or a confirmation round waits for an acknowledgement that this member has.
     pub fn has_urgent_acks(&self, sequencer: &Sequencer, streams: &Streams) -> bool {
-        let round = self.urgent_round_position.map(|position| position..=position);
+        let round = self.round_urgency.position.map(|position| position..=position);
         sequencer.safe.get_urgent_positions().into_iter().chain(round).any(|awaited| {
             streams.as_slice().iter().any(|stream| {
                 stream.reported_position < *awaited.end()
@@ -136,22 +132,15 @@ impl ControlRecordQueue {
         streams: &Streams,
         has_learners: bool,
     ) {
-        self.update_urgent_round(context, sequencer, has_learners);
+        self.round_urgency.poll_round(context, sequencer, has_learners);
         self.send_round_queries(context, sequencer, streams);
     }
 
-    fn update_urgent_round(&mut self, context: &mut Context, sequencer: &Sequencer, has_learners: bool) {
-        // A slow learner would not catch up with the further entries.
-        let position = sequencer.confirmation_rounds.get_awaited_position().filter(|_| !has_learners);
-        if position != self.urgent_round_position {
-            let interval = ROUND_INTERVAL_PER_HOST * sequencer.hosts.len() as u32;
-            self.urgent_round_position =
-                position.filter(|_| context.check_interval(&mut self.urgent_round_at, interval));
-            // A follower has already looked for acknowledgements in this poll.
-            if self.urgent_round_position.is_some() {
-                context.wake_now();
-            }
-        }
+    /// Whether the log may get an acknowledgement late, because that only frees memory.
+    pub fn can_defer_acks(&self, sequencer: &Sequencer) -> bool {
+        self.round_urgency.position.is_none()
+            && sequencer.safe.get_urgent_positions().is_none()
+            && sequencer.suspended_daemons.is_empty()
     }
 
     /// Repeats each query until the log has its reply.

@@ -3,4 +3,5 @@
 pub(crate) mod control_record_queue;
 pub(crate) mod failure_detector;
 pub(crate) mod placement;
+mod round_urgency;
 pub(crate) mod stop_coordinator;

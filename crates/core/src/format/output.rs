@@ -69,6 +69,11 @@ pub trait Output {
     /// Reports that the client's oldest unordered request has a position. `is_safe` is true for a safe message.
     fn record_request_position(&mut self, _client: ClientKey, _is_safe: bool) {}
 
+    /// Whether the client waits for a confirmation, or soon will. Otherwise that can take about `suspicion_timeout` longer.
+    fn is_awaiting_confirmation(&self, _client: ClientKey) -> bool {
+        true
+    }
+
     /// Confirms the client's oldest unconfirmed request, so that a `flush` may return. It has a position, and a quorum has
     /// been in this generation since its submission. `cost_bytes` is its `get_cost_bytes`.
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize);

@@ -269,6 +269,8 @@ pub(crate) enum ControlRecord {
     /// Ends the wait for further votes on the previous generation's tail.
     ProposeTail,
     AcknowledgeFloor(AckFloor),
+    /// A client waits for a confirmation, so the confirmation rounds of the near future are urgent.
+    ExpediteRounds,
 }
 
 impl ControlRecord {

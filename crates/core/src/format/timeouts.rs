@@ -106,6 +106,10 @@ impl Timeouts {
     /// Between a feeder's statuses, while the token moves and otherwise.
     pub const STATUS_INTERVAL: Timeout = Timeout::from_millis(10);
     pub const IDLE_STATUS_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// Between a ring member's entries that no client waits for.
+    pub const UNAWAITED_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// How long all rounds are urgent after a client has waited for one. Otherwise one is in that time.
+    pub const ROUND_DEMAND_LIFETIME: Timeout = Timeout::from_millis(500);
 }
 
 /// The ring.

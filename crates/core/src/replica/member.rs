@@ -16,6 +16,7 @@ use crate::format::messages::probes::LatenessReport;
 use crate::format::messages::token::Token;
 use crate::format::record::{ControlRecord, build_entry};
 use crate::format::ring_config::RingConfig;
+use crate::format::timeouts::Timeouts;
 use crate::ring::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, get_max_entry_bytes};
 use crate::sequencer::Change;
@@ -43,6 +44,8 @@ pub(crate) struct Member {
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
     visit_count: u64,
+    /// When a visit has last written control records of the upstream.
+    control_written_at: Time,
     /// The `visit_count` that proves a complete rotation since the last stall. A lost ring can still pass the token once.
     min_working_visit_count: u64,
     /// The real time of the last poll.
@@ -82,6 +85,7 @@ impl Member {
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
+            control_written_at: Time(0),
             min_working_visit_count: 0,
             polled_at: None,
             delivered_position: 0,
@@ -363,11 +367,18 @@ impl Member {
 
     /// Adds this member's requests for changes of state to the token. The leader writes those that are due.
     fn take_control_records(&mut self, context: &mut Context, conditions: &RingConditions) -> Vec<ControlRecord> {
-        let change_requests = &mut self.circulation.get_token_mut().change_requests;
-        change_requests.merge(self.upstream.assess_daemons(context, conditions));
-        let mut records = self.upstream.take_control_records(context.now);
+        let change_requests = self.upstream.assess_daemons(context, conditions);
+        self.circulation.get_token_mut().change_requests.merge(change_requests);
+        // An entry costs a datagram to every replica, so periodic records wait for one that is needed anyway.
+        let can_defer = context.now - self.control_written_at < context.get_duration(Timeouts::UNAWAITED_INTERVAL)
+            && !self.has_work()
+            && self.upstream.control_records.can_defer_acks(&self.upstream.replicated.sequencer);
+        let mut records = if can_defer { Vec::new() } else { self.upstream.take_control_records(context.now) };
+        if !records.is_empty() {
+            self.control_written_at = context.now;
+        }
         if self.ring.index == Some(0) {
-            let change_requests = std::mem::take(change_requests);
+            let change_requests = std::mem::take(&mut self.circulation.get_token_mut().change_requests);
             records.extend(self.batcher.build_records(
                 context,
                 &self.upstream.replicated.sequencer,

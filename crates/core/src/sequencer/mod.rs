@@ -308,6 +308,7 @@ impl Sequencer {
             ControlRecord::ReportRoundReplies(position, slots) => {
                 self.confirmation_rounds.record_replies(position, &slots)
             }
+            ControlRecord::ExpediteRounds => self.confirmation_rounds.demand_count += 1,
             ControlRecord::RaiseTimeout(raise) => self.raise_timeout(raise),
             ControlRecord::EndGeneration => self.end_generation(),
             _ => {}

@@ -88,6 +88,17 @@ impl Clients {
         }
     }
 
+    /// Implements `Output::is_awaiting_confirmation`. A client that fills its window gets refusals without having waited.
+    pub fn is_awaiting_confirmation(&self, key: ClientKey) -> bool {
+        let connection = &self.connections[key];
+        let is_flushing = match (&connection.input, &connection.output) {
+            (Input::Queue(requests), _) => requests.awaits_confirmation(),
+            (_, Output::Socket(output)) => output.flush_bytes > connection.credit.confirmed_bytes,
+            _ => false,
+        };
+        is_flushing || connection.credit.get_unconfirmed_bytes() > self.options.limits.send_window_bytes as u64 / 32
+    }
+
     /// Implements `Output::accepts_tail`.
     pub fn accepts_tail(&self, key: ClientKey) -> bool {
         self.connections[key].access.accepts_tail

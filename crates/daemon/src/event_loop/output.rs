@@ -68,6 +68,10 @@ impl Output for NodeOutput<'_> {
         self.clients.get_copy_backlog()
     }
 
+    fn is_awaiting_confirmation(&self, client: ClientKey) -> bool {
+        self.clients.is_awaiting_confirmation(client)
+    }
+
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
         self.history.confirmation_count += 1;
         self.clients.confirm_request(client, cost_bytes);

@@ -115,6 +115,10 @@ impl Output for ModelOutput<'_> {
         self.clients.record_request_position(client);
     }
 
+    fn is_awaiting_confirmation(&self, _client: ClientKey) -> bool {
+        false
+    }
+
     fn confirm_request(&mut self, client: ClientKey, _cost_bytes: usize) {
         self.clients.confirm_request(client);
     }

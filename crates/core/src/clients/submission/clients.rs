@@ -174,6 +174,8 @@ pub(crate) struct Clients {
     pub needs_confirmation_round: bool,
     /// The ordered requests that wait for a confirmation round, oldest first. The send windows bound them too.
     round_requests: VecDeque<OrderedRequest>,
+    /// Whether a client has waited for one of them, since the caller last reset this.
+    pub is_round_awaited: bool,
     /// Every active daemon has its items up to this position.
     acked_position: u64,
     /// The ended connections without an unordered request. They share the next disconnect record.
@@ -211,6 +213,7 @@ impl Clients {
             withheld_confirmations: VecDeque::new(),
             needs_confirmation_round: false,
             round_requests: VecDeque::new(),
+            is_round_awaited: false,
             acked_position: 0,
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
@@ -533,6 +536,7 @@ impl Clients {
             let request = OrderedRequest { position: self.position, connection_id, cost_bytes, is_safe, needs_round };
             if needs_round || !self.round_requests.is_empty() {
                 self.round_requests.push_back(request);
+                self.is_round_awaited = self.is_round_awaited || output.is_awaiting_confirmation(client);
             } else {
                 self.confirm_to_client(output, request);
             }
@@ -554,6 +558,9 @@ impl Clients {
     fn confirm_to_client(&mut self, output: &mut dyn Output, request: OrderedRequest) {
         let Some(connection) = self.connections.get_mut(&request.connection_id) else { return };
         let Some(client) = connection.client else { return };
+        // A client that flushes only after its request's position will probably do so again.
+        self.is_round_awaited =
+            self.is_round_awaited || (request.needs_round && output.is_awaiting_confirmation(client));
         let position = if request.is_safe { request.position } else { 0 };
         if position > self.acked_position || connection.withheld_count > 0 {
             connection.withheld_count += 1;

@@ -45,7 +45,9 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach(_) | Control::Admitted { .. } => "Reattach",
         Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
-        Control::Origin(OriginMessage::Query { .. } | OriginMessage::OverLimit { .. }) => "StreamUp",
+        Control::Origin(
+            OriginMessage::Query { .. } | OriginMessage::OverLimit { .. } | OriginMessage::ExpediteRounds,
+        ) => "StreamUp",
         Control::Origin(OriginMessage::Page(_)) => "StreamDown",
         Control::Origin(_) => "Link",
         Control::RaiseTimeout(_) | Control::RoundReply(_) => "StreamUp",

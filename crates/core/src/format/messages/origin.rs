@@ -19,6 +19,8 @@ pub(crate) enum OriginMessage {
     Fetch(Chunk),
     Data(Chunk, #[serde(with = "serde_bytes")] Vec<u8>),
     Absent(PayloadId),
+    /// From an origin to its upstream: a client waits for a confirmation.
+    ExpediteRounds,
 }
 
 /// A part of a payload.

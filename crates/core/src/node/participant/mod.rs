@@ -61,6 +61,8 @@ pub(crate) struct Participant {
     /// When the last [`Control::Admitted`] arrived. A failure of the upstream alone is no loss of the quorum.
     pub confirmed_at: Time,
     request_at: Time,
+    /// The earliest time of the next `OriginMessage::ExpediteRounds`.
+    expedite_at: Time,
     /// The requests for another upstream since this daemon was last served.
     reattachment_request_count: u32,
     /// Whether `contact` has refused the request for admission.
@@ -122,6 +124,7 @@ impl Participant {
             heard_at: context.now,
             confirmed_at: Time(0),
             request_at: context.now,
+            expedite_at: context.now,
             reattachment_request_count: 0,
             is_refused: false,
             is_removed: false,

@@ -8,6 +8,8 @@ use super::Participant;
 use crate::clients::submission::Clients;
 use crate::format::datagram::Control;
 use crate::format::messages::origin::{Chunk, NeededPage, OriginMessage};
+use crate::format::record::ControlRecord;
+use crate::format::timeouts::Timeouts;
 use crate::replica::Upstream;
 use crate::replica::origin_exchange::remove_lagging_recipient;
 use crate::transport::context::Context;
@@ -42,6 +44,10 @@ impl Participant {
                 return clients.origin.retained.handle_page(context, &page, store);
             }
             (OriginMessage::OverLimit(backlog), Some(upstream)) => remove_lagging_recipient(upstream, backlog),
+            (OriginMessage::ExpediteRounds, Some(upstream)) => {
+                upstream.control_records.queue_request(ControlRecord::ExpediteRounds);
+                context.wake_now();
+            }
             (OriginMessage::Fetch(chunk @ Chunk { id, .. }), _) if id.incarnation == own_incarnation => {
                 // No download ends without its first chunk.
                 if chunk.offset == 0 {
@@ -78,9 +84,13 @@ impl Participant {
 
     /// Sends the requests that are due, as an origin and as a replica.
     pub fn poll_origin_requests(&mut self, context: &mut Context, clients: &mut Clients) {
+        let upstream = self.get_upstream_address().unwrap_or(self.identity.address);
         if let Some(query) = clients.origin.retained.poll_query(context, self.identity.incarnation) {
-            let upstream = self.get_upstream_address().unwrap_or(self.identity.address);
             self.send_origin_message(context, clients, upstream, query);
+        }
+        if std::mem::take(&mut clients.is_round_awaited) && context.now >= self.expedite_at {
+            self.expedite_at = context.now + context.get_duration(Timeouts::ROUND_DEMAND_LIFETIME) / 2;
+            self.send_origin_message(context, clients, upstream, OriginMessage::ExpediteRounds);
         }
         let Some(upstream) = self.replica.get_upstream_mut() else { return };
         for (origin, chunk) in upstream.exchange.poll_origin_fetches(context) {

@@ -164,7 +164,8 @@ impl Feeds {
     /// Whether a control record cannot wait for the next periodic one.
     pub fn has_control_records(&self, sequencer: &Sequencer) -> bool {
         let ControlRecords { acks, requests } = &self.control_records;
-        !requests.is_empty() || (!acks.is_empty() && sequencer.safe.get_urgent_positions().is_some())
+        requests.iter().any(|record| !matches!(record, ControlRecord::ReportDigest(_)))
+            || (!acks.is_empty() && sequencer.safe.get_urgent_positions().is_some())
     }
 
     /// Iterates over the acknowledgements that [`Self::take_control_records`] would return.

@@ -28,6 +28,8 @@ pub(crate) struct ConfirmationRounds {
     pub commit_copies: usize,
     /// See [`QuorumState::needs_confirmation_round`](crate::format::item::QuorumState::needs_confirmation_round).
     pub(in crate::sequencer) is_needed: bool,
+    /// Counts the records [`ExpediteRounds`](crate::format::record::ControlRecord::ExpediteRounds).
+    pub demand_count: u64,
     running: Option<RunningRound>,
     /// The origins of the requests that were ordered after the running round's item.
     next_origins: Option<DaemonSet>,
