@@ -24,7 +24,7 @@ use crate::replication::feed::{FeedStatus, Feeds};
 use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::{AwaitedPayload, DaemonStream, Streams};
 use crate::ring::{Ring, RingConditions};
-use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
+use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL, Divergence};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use crate::transport::founder_load::is_loaded_founder;
@@ -271,7 +271,10 @@ impl Upstream {
         let (lease_round, is_lease_lapsed) = (self.lease_rounds[0], self.streams.is_lease_lapsed);
         let status = FeedStatus { conditions: *conditions, visit_count, lease_round, is_lease_lapsed };
         self.feeds.send_messages(context, ring, self.replicated.applied_seq, &status);
-        self.streams.send_batches(context, self.get_apply_lag(context.now));
+        // The other replicas have removed this one, so its items after that record have wrong positions.
+        if self.replicated.sequencer.find_divergence(self.incarnation) != Some(Divergence::Reported) {
+            self.streams.send_batches(context, self.get_apply_lag(context.now));
+        }
         self.control_records.poll_confirmation_round(
             context,
             &self.replicated.sequencer,
