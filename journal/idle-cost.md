@@ -1,0 +1,37 @@
+# The cost of a lightly loaded cluster
+
+## Problem
+
+60 daemons with 24 replicas used 8 of 32 cores for 300 sends/s. The runs here have that load on 4 cores of a busy machine, so the token moves more slowly, and only their ratios count.
+
+The batches by kind showed that no link was idle. The ring wrote 2,150 to 2,870 entries per second, and each is a datagram to all 24 replicas, and another rotation of the token.
+
+| Source of entries | Why |
+| --- | --- |
+| Confirmation rounds | Each message started one, and each ring member reported its acknowledgements at once, in an entry of its own |
+| Other acknowledgements | Each member wrote them every 10 ms, although they only free memory |
+| Digests | Each follower's report asked for the token |
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| One entry for all members' acknowledgements, collected by the token | Not built. By calculation the round's item and its answers alone keep 75,000 datagrams/s |
+| A fixed limit on urgent rounds | Not built. A client that flushes after each send would take 50 ms for each instead of 2 |
+| Rounds are urgent while some client waits | Chosen |
+
+A daemon knows that a client waits from its FLUSH frame or its word in shared memory. It looks at the request's position, and again at the confirmation, because the flush can come later.
+It then has a record ordered that makes the rounds of the next 0.5 s urgent. So a cluster with several flushes per second costs what it did before.
+
+Periodic records wait for their member's next entry, for up to 50 ms. Under load there always is one.
+
+| | Entries/s | Datagrams/s | Cores |
+| --- | --- | --- | --- |
+| Before | 2,150 | 73,600 | 2.8 |
+| One urgent round in 50 ms, and deferred records | 700 | 55,300 | 2.5 |
+| One in 0.5 s | 700 | 49,700 | 2.35 |
+
+## A bug that this exposed
+
+A digest report now often shares an entry with a message, as it always did under load. If that report showed a replica that it had diverged, the replica still sent the message to its leaves, with a position that omitted the views of its own removal.
+`divergence::diverged_leader_stops_with_its_leaves` failed. Such a replica now sends no further batch.
