@@ -188,6 +188,24 @@ impl DaemonSet {
         self.iterate_list().chain(iterate_bits(self.get_words().iter().copied()))
     }
 
+    /// Adds `term` to the element of `sums` at each slot.
+    #[inline]
+    pub fn add_to_sums(&self, sums: &mut [u64], term: u64) {
+        let add_term = |sum: &mut u64| *sum = sum.wrapping_add(term);
+        self.iterate_list().for_each(|slot| add_term(&mut sums[usize::from(slot)]));
+        for (&(mut bits), sums) in self.get_words().iter().zip(sums.chunks_mut(64)) {
+            // Many items are for every daemon.
+            if bits == u64::MAX {
+                sums.iter_mut().for_each(add_term);
+                continue;
+            }
+            while bits != 0 {
+                add_term(&mut sums[bits.trailing_zeros() as usize]);
+                bits &= bits - 1;
+            }
+        }
+    }
+
     /// Adds the representation, which is equal for sets that have had the same changes.
     #[inline]
     pub fn add_to_digest(&self, digest: &mut Digest) {
@@ -202,6 +220,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn sums_of_a_nearly_full_bitmap_are_exact() {
+        let (set, mut sums) = (DaemonSet::from_iter((0..150).filter(|&slot| slot != 70)), vec![1; 150]);
+        set.add_to_sums(&mut sums, 2);
+        assert!((0..150).map(|slot| if slot == 70 { 1 } else { 3 }).eq(sums));
+    }
 
     #[test]
     fn lists_and_bitmaps_behave_like_an_ordered_set() {
@@ -223,6 +248,9 @@ mod tests {
             });
             assert!(set.iterate_intersection(&other).eq(expected.intersection(&other_expected).copied()));
             assert_eq!(set.intersects(&other), !expected.is_disjoint(&other_expected));
+            let mut sums = vec![0; end_slot.into()];
+            set.add_to_sums(&mut sums, 1);
+            assert!((0..end_slot).map(|slot| u64::from(expected.contains(&slot))).eq(sums));
             let mut retained = set.clone();
             retained.retain_all(&other);
             assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));

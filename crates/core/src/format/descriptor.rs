@@ -155,12 +155,22 @@ pub(crate) fn write_descriptors<'a>(
 /// Reads an integer in postcard's encoding. That library takes three times as long for one.
 #[inline(always)]
 fn read_varint<T: TryFrom<u64>>(reader: &mut Reader) -> Result<T, Malformed> {
+    let (value, rest) = match *reader.0 {
+        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        _ => read_long_varint(reader.0)?,
+    };
+    reader.0 = rest;
+    T::try_from(value).map_err(|_| Malformed)
+}
+
+#[inline]
+fn read_long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
     let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = reader.read_u8()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return T::try_from(value).map_err(|_| Malformed);
+    for (index, byte) in bytes.iter().take(10).enumerate() {
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if *byte < 0x80 {
+            return Ok((value, &bytes[index + 1..]));
         }
     }
     Err(Malformed)

@@ -94,7 +94,9 @@ impl ItemIndex {
 
     #[inline]
     fn push_holders(&mut self, holders: &Holders) -> u32 {
-        if self.holders.last() != Some(holders) {
+        // Comparing two slices would call `memcmp`.
+        let is_equal = |last: &Holders| last.position == holders.position && last.slots.iter().eq(&holders.slots);
+        if !self.holders.last().is_some_and(is_equal) {
             self.holders.push(holders.clone());
         }
         self.holders.len() as u32 - 1
@@ -103,12 +105,11 @@ impl ItemIndex {
     #[inline(always)]
     fn push_row(&mut self, position: u64, destinations: DaemonSet, content: Content) {
         self.unshared_bytes += content.get_unshared_bytes(position);
-        // Unlike `push`, this writes the fields to their final address.
-        self.rows.extend(std::iter::once_with(|| Row { position, destinations, content }));
+        self.rows.push(Row { position, destinations, content });
     }
 
     /// At most two `fields` follow the position in the frame.
-    #[inline]
+    #[inline(always)]
     pub fn push_frame(&mut self, position: u64, destinations: DaemonSet, item_type: u8, fields: &[u64], body: Bytes) {
         let content = Content {
             is_payload: false,

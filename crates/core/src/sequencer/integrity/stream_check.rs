@@ -13,11 +13,7 @@ impl Sequencer {
         for item in self.effects.items.iterate_new_items() {
             // Each item has a hash of its own, so that only one multiplication depends on the previous item.
             digest.add_word(item.compute_hash());
-            let term = item.get_sum_term();
-            item.destinations.iterate_slots().for_each(|slot| {
-                let sum = &mut sums[usize::from(slot)];
-                *sum = sum.wrapping_add(term);
-            });
+            item.destinations.add_to_sums(sums, item.get_sum_term());
         }
         self.digest = digest;
     }
