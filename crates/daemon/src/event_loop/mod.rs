@@ -331,7 +331,7 @@ impl EventLoop {
         self.priority.set_raised(role != Role::Leaf && !self.node.get_input_deferral().is_token_distant);
         if role != self.role {
             self.role = role;
-            tracing::info!(role = %VariantName(role), "role changed");
+            tracing::info!(role = %VariantName(role), cpu = self.node.get_cpu_metrics().map(tracing::field::debug), "role changed");
             self.network.set_multicast_membership(role == Role::RingMember);
             self.network.sender.set_fan_out_enabled(role != Role::Leaf);
         }

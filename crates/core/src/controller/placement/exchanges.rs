@@ -18,8 +18,9 @@ use crate::base::failure_domains::count_by_domain;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
-/// The least ratio of a replica's score to that of its successor.
-const MIN_GAIN: f64 = 1.3;
+/// The least ratio of a replica's score to that of its successor. A reformation delays every message, so it needs more.
+const MIN_FOLLOWER_GAIN: f64 = 1.3;
+const MIN_MEMBER_GAIN: f64 = 1.5;
 /// The exchange of all replicas with one role adds 1 to that ratio. This is the time constant with which it fades.
 const EXTRA_GAIN_LIFETIME: Duration = Duration::from_secs(300);
 /// One step exchanges at most one in this many followers, or a minority of the ring.
@@ -30,13 +31,17 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 const IDLE_RECOVERY_TIME: Duration = Duration::from_millis(50);
 
 /// The gain that an exchange in one role needs.
-#[derive(Default)]
 struct RequiredGain {
+    min_gain: f64,
     extra_gain: f64,
     updated_at: Time,
 }
 
 impl RequiredGain {
+    fn new(min_gain: f64) -> Self {
+        Self { min_gain, extra_gain: 0.0, updated_at: Time(0) }
+    }
+
     fn update_time(&mut self, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.extra_gain *= (-elapsed.div_duration_f64(EXTRA_GAIN_LIFETIME)).exp();
@@ -44,7 +49,7 @@ impl RequiredGain {
 
     fn is_reached(&self, scores: &Scores, replica: Slot, successor: Slot) -> bool {
         let [replica_score, successor_score] = [replica, successor].map(|slot| f64::from(scores.get_score(slot)));
-        scores.has_report(successor) && replica_score > (MIN_GAIN + self.extra_gain) * successor_score
+        scores.has_report(successor) && replica_score > (self.min_gain + self.extra_gain) * successor_score
     }
 
     fn record_exchange(&mut self, role_count: usize) {
@@ -53,7 +58,6 @@ impl RequiredGain {
 }
 
 /// Outlasts the epochs of one leader.
-#[derive(Default)]
 pub(crate) struct Exchanges {
     /// When the next step may begin. It is `None` until this daemon leads.
     due_at: Option<Time>,
@@ -61,6 +65,13 @@ pub(crate) struct Exchanges {
     follower_gain: RequiredGain,
     /// The followers that are being checked for the ring, each with the member that it replaces.
     pub(super) ring_pairs: Vec<(Slot, Slot)>,
+}
+
+impl Default for Exchanges {
+    fn default() -> Self {
+        let [member_gain, follower_gain] = [MIN_MEMBER_GAIN, MIN_FOLLOWER_GAIN].map(RequiredGain::new);
+        Self { due_at: None, member_gain, follower_gain, ring_pairs: Vec::new() }
+    }
 }
 
 fn get_host(sequencer: &Sequencer, slot: Slot) -> IpAddr {

@@ -16,7 +16,8 @@ struct Upstream {
     incarnation: u64,
     failure_domain: String,
     host: Option<IpAddr>,
-    /// The followers to which it relays the log, as a number of leaves. Each needs half as much again as a leaf.
+    /// The followers to which it relays the log, as a number of leaves. Each costs half as much as a leaf, whose
+    /// payloads this replica must also receive. See `journal/follower-count.md`.
     relay_load: usize,
     max_leaf_count: usize,
     /// Its part of the leaves, rounded up.
@@ -94,7 +95,7 @@ impl Sequencer {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
                 host: daemon.map(|daemon| daemon.identity.address.ip()),
-                relay_load: 3 * relayed_counts.get(&incarnation).unwrap_or(&0) / 2,
+                relay_load: relayed_counts.get(&incarnation).unwrap_or(&0) / 2,
                 max_leaf_count: 0,
                 max_kept_count: 0,
                 leaves: Vec::new(),
