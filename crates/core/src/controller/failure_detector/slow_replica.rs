@@ -63,8 +63,8 @@ struct Report {
     number: u64,
     /// The last period with an unusual load, and with samples from that load.
     load_period: Range<Time>,
-    /// A `send_rate` that it has had in that period without a queue, after a whole window of pings, and the highest since.
-    steady_rates: Option<(u32, u32)>,
+    /// A `send_rate` that it has had in that period without a queue, after a whole window of pings.
+    steady_rate: Option<u32>,
     /// The part of its score above half of the threshold.
     excess_lateness: u32,
     /// Whether its score is above the threshold, whatever its load explains.
@@ -77,17 +77,17 @@ struct Report {
 impl Report {
     fn record_unusual_load(&mut self, context: &Context, tolerated_delay: Duration) {
         let (now, window) = (context.now, context.get_duration(Timeouts::PING_WINDOW));
-        if !self.load_period.contains(&now) {
-            (self.load_period.start, self.steady_rates) = (now, None);
+        let LatenessReport { sustained, send_rate, .. } = self.lateness;
+        // A rise by a quarter is a new load, and may be a burst.
+        let has_risen =
+            self.steady_rate.is_some_and(|steady_rate| send_rate.saturating_sub(steady_rate) > steady_rate / 4);
+        if has_risen || !self.load_period.contains(&now) {
+            (self.load_period.start, self.steady_rate) = (now, None);
         }
         self.load_period.end = now + window;
-        let LatenessReport { sustained, send_rate, .. } = self.lateness;
-        if let Some((_, peak_rate)) = &mut self.steady_rates {
-            *peak_rate = send_rate.max(*peak_rate);
-        } else if now - self.load_period.start >= window
-            && Duration::from_micros(sustained.delay_us.into()) <= tolerated_delay / 2
-        {
-            self.steady_rates = Some((send_rate, send_rate));
+        let has_queue = Duration::from_micros(sustained.delay_us.into()) > tolerated_delay / 2;
+        if now - self.load_period.start >= window && !has_queue {
+            self.steady_rate.get_or_insert(send_rate);
         }
     }
 
@@ -96,9 +96,9 @@ impl Report {
     fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration, common_delay: Duration) -> bool {
         let delay = Duration::from_micros(self.lateness.sustained.delay_us.into());
         let is_burst = context.now - self.load_period.start < context.get_duration(Timeouts::MAX_LOAD_BURST);
-        // A load that has caused no queue explains none, until it rises by a quarter.
+        // A load that has caused no queue explains none.
         self.load_period.contains(&context.now)
-            && self.steady_rates.is_none_or(|(steady_rate, peak_rate)| peak_rate - steady_rate > steady_rate / 4)
+            && self.steady_rate.is_none()
             && delay > tolerated_delay / 2
             && (is_burst || delay < common_delay + context.get_duration(Timeouts::LOADED_LATENESS))
     }
