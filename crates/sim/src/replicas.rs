@@ -1,5 +1,6 @@
 //! Queries about the replicas outside the ring, and about the payloads that replicas store.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use ordercast_core::Time;
@@ -17,6 +18,12 @@ impl Cluster {
     /// Returns the running daemons that have `role` in their own view.
     pub fn list_hosts_with_role(&self, role: Role) -> Vec<HostIndex> {
         (0..self.hosts.len()).filter(|&host| self.get_node(host).is_some_and(|node| node.get_role() == role)).collect()
+    }
+
+    /// Returns the host that has last sent each follower its feed.
+    pub fn list_feeders(&self) -> BTreeMap<HostIndex, HostIndex> {
+        let followers = self.list_hosts_with_role(Role::Replica).into_iter();
+        followers.filter_map(|follower| Some((follower, *self.transport.feeders.get(&follower)?))).collect()
     }
 
     /// Returns the replicas that store at least one payload outside the log.

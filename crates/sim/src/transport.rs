@@ -114,6 +114,8 @@ pub(crate) struct Transport {
     pub digest: u64,
     /// The recipient for a source and a destination, where it is not that destination.
     pub neighbors: BTreeMap<[HostIndex; 2], HostIndex>,
+    /// By destination, the source of the last datagram of a feed.
+    pub feeders: BTreeMap<HostIndex, HostIndex>,
     pub corruption: Option<DatagramCorruption>,
     arrivals: BinaryHeap<Arrival>,
     arrival_count: u64,
@@ -131,6 +133,7 @@ impl Transport {
             triggering_hosts: None,
             digest: 0,
             neighbors: BTreeMap::new(),
+            feeders: BTreeMap::new(),
             corruption: None,
             arrivals: BinaryHeap::new(),
             arrival_count: 0,
@@ -168,6 +171,9 @@ impl Transport {
     fn record_datagram(&mut self, destination: HostIndex, datagram: &Rc<Datagram>) {
         if matches!(self.trigger, Some(Trigger::Datagram(kind)) if kind == datagram.kind) {
             self.triggering_hosts.get_or_insert([datagram.source, destination]);
+        }
+        if datagram.kind == "FeedDown" {
+            self.feeders.insert(destination, datagram.source);
         }
         let record = self.sent[datagram.source].entry(datagram.kind).or_default();
         record.count += 1;

@@ -115,7 +115,7 @@ impl Cpu {
     #[inline]
     fn skip_pause(&self, time: Time) -> Time {
         let (first_start, length, period) = self.pauses;
-        if time < first_start {
+        if time <= first_start {
             return time;
         }
         time + length.saturating_sub(Duration::from_nanos((time.0 - first_start.0) % period.as_nanos() as u64))

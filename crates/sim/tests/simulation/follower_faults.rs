@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger, parse_host_name,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, parse_host_name,
 };
 
 use crate::support::{
@@ -39,12 +39,9 @@ fn list_upstreams(cluster: &Cluster) -> BTreeMap<HostIndex, HostIndex> {
 }
 
 /// Returns a follower at `position`, with leaves if any such follower has them.
-fn find_follower(loaded: &mut LoadedCluster, position: FeedPosition) -> HostIndex {
-    let mut feeders = BTreeMap::new();
-    while feeders.len() < REPLICA_COUNT - loaded.ring.len() {
-        let [feeder, follower] = loaded.simulation.run_until_trigger(Trigger::Datagram("FeedDown"), SECOND).unwrap();
-        feeders.insert(follower, feeder);
-    }
+fn find_follower(loaded: &LoadedCluster, position: FeedPosition) -> HostIndex {
+    let feeders = loaded.simulation.cluster.list_feeders();
+    assert_eq!(feeders.len(), REPLICA_COUNT - loaded.ring.len());
     let get_position = |follower| match () {
         _ if !loaded.ring.contains(&feeders[follower]) => FeedPosition::Relayed,
         _ if feeders.values().any(|feeder| feeder == follower) => FeedPosition::Relay,
@@ -84,7 +81,7 @@ fn assert_only_blamed(outcome: &Outcome, host: HostIndex) {
 fn assert_follower_fault(build_fault: fn(Vec<HostIndex>) -> Fault, max_wait: Duration) {
     for position in FEED_POSITIONS {
         let mut loaded = start_cluster();
-        let follower = find_follower(&mut loaded, position);
+        let follower = find_follower(&loaded, position);
         println!("d{follower} is {position:?}");
         loaded.simulation.cluster.inject_fault(build_fault(vec![follower]));
         wait_until_replaced(&mut loaded, follower, SECOND);
@@ -124,7 +121,7 @@ fn stop_of_a_follower_costs_at_most_100_ms() {
 #[test]
 fn stopping_follower_hands_its_leaves_over_before_it_exits() {
     let mut loaded = start_cluster();
-    let follower = find_follower(&mut loaded, FeedPosition::Direct);
+    let follower = find_follower(&loaded, FeedPosition::Direct);
     let has_leaves = |cluster: &Cluster| list_upstreams(cluster).values().any(|&upstream| upstream == follower);
     assert!(has_leaves(&loaded.simulation.cluster));
     loaded.simulation.cluster.inject_fault(Fault::Stop(vec![follower]));
@@ -170,7 +167,7 @@ fn build_cpu_limit(host: HostIndex) -> Fault {
 /// `position` is `None` for a ring member.
 fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
     let mut loaded = start_cluster();
-    let host = position.map_or(loaded.ring[4], |position| find_follower(&mut loaded, position));
+    let host = position.map_or(loaded.ring[4], |position| find_follower(&loaded, position));
     println!("{:?} on {position:?}", build_fault(host));
     loaded.simulation.cluster.inject_fault(build_fault(host));
     wait_until_replaced(&mut loaded, host, SECOND);

@@ -202,7 +202,7 @@ fn build_slow_link(hosts: Vec<HostIndex>, bytes_per_microsecond: u64) -> Fault {
 }
 
 fn count_leaves(cluster: &Cluster, upstream: HostIndex) -> usize {
-    (0..HOST_COUNT).filter(|&host| cluster.get_upstream(host) == Some(upstream)).count()
+    (0..cluster.parameters.host_count).filter(|&host| cluster.get_upstream(host) == Some(upstream)).count()
 }
 
 #[test]
@@ -237,4 +237,23 @@ fn load_is_carried_within_5_s_if_a_quarter_of_the_uplinks_are_too_slow_for_a_fol
     outcome.assert_only_affected(&weak_hosts);
     outcome.assert_no_disconnect();
     assert!(list_demoted_hosts(&outcome).iter().all(|host| weak_hosts.contains(host)));
+}
+
+/// The followers arrive in several rounds, and a share of the leaves is not a whole number.
+#[test]
+fn leaves_are_spread_over_all_followers() {
+    let mut parameters = build_ring_parameters(HOST_COUNT + 30, 9);
+    parameters.tuning.replica_count = Some(45);
+    let cluster = start_cluster(parameters, |_| true).cluster;
+    let followers = cluster.list_hosts_with_role(Role::Replica);
+    let leaf_counts = Vec::from_iter(followers.iter().map(|&follower| count_leaves(&cluster, follower)));
+    assert!(leaf_counts.iter().filter(|&&count| count == 0).count() <= 2, "leaf_counts = {leaf_counts:?}");
+}
+
+#[test]
+fn feeds_stay_within_equal_zones() {
+    let loaded = LoadedCluster::load_simulation(start_cluster(build_parameters(3), |_| true), build_workload(300));
+    let feeders = loaded.simulation.cluster.list_feeders();
+    assert_eq!(feeders.len(), REPLICA_COUNT - RING_SIZE);
+    assert!(feeders.iter().all(|(follower, feeder)| follower % 3 == feeder % 3), "feeders = {feeders:?}");
 }

@@ -12,8 +12,10 @@ use crate::transport::context::Context;
 
 /// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
 const MIN_HOST_COUNT: usize = 20;
-/// More replicas make the batches of pushes smaller, and include more slow hosts. See `journal/replicas.md`.
-const MAX_AUTOMATIC_REPLICA_COUNT: usize = 75;
+/// A quarter of the hosts are replicas, within this range. More would leave a worse choice of hosts, and make the batches
+/// of pushes smaller. See `journal/follower-count.md`.
+const HOSTS_PER_REPLICA: usize = 4;
+const AUTOMATIC_REPLICA_COUNTS: (usize, usize) = (75, 150);
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 /// A follower's role moves to a failure domain with this many fewer replicas. The failure of one follower causes less.
@@ -25,8 +27,8 @@ fn count_hosts(config: &Config) -> usize {
         .len()
 }
 
-/// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
-/// host, because daemons on one host share its link.
+/// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is at most one
+/// for each host, because daemons on one host share its link.
 pub(crate) fn compute_replica_count(config: &Config) -> usize {
     compute_count_for_hosts(config, || count_hosts(config))
 }
@@ -35,7 +37,10 @@ fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usi
     let ring_size = config.settings.ring_size;
     let get_automatic_count = || match get_host_count() {
         host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
-        host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
+        host_count => {
+            let (min_count, max_count) = AUTOMATIC_REPLICA_COUNTS;
+            (host_count / HOSTS_PER_REPLICA).clamp(min_count, max_count).min(host_count)
+        }
     };
     config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
 }

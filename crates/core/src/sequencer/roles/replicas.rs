@@ -133,6 +133,7 @@ impl Sequencer {
         };
         let get_incarnation = |sequencer: &Self, slot| sequencer.get_daemon(slot).identity.incarnation;
         let max_feed_count = FEEDS_PER_MEMBER.min(followers.len().div_ceil(self.ring_members.len().max(1)));
+        let max_relayed_count = followers.len().saturating_sub(1) / (FEEDS_PER_MEMBER * self.ring_members.len().max(1));
         let mut members = Vec::from_iter(self.ring_members.iter().map(|&member| (member, list_fed(self, member))));
         if is_new_epoch {
             members.iter_mut().for_each(|(_, fed)| fed.truncate(max_feed_count));
@@ -157,15 +158,25 @@ impl Sequencer {
             // It is `None` for a feeder without a failure, and highest for that of the latest one.
             let rank_failure =
                 |feeder| self.get_daemon(slot).failed_feeders.iter().rev().position(|&each| each == feeder);
-            let relay = relays
-                .min_by_key(|&relay| (rank_failure(get_incarnation(self, relay)), count_fed(self, relay)))
-                .filter(|_| count_fed(self, slot) == 0);
-            let Some((member, fed)) = members.iter_mut().min_by_key(|(member, fed)| (rank_failure(*member), fed.len()))
+            // A feed within a failure domain uses no link between domains.
+            let is_near =
+                |feeder| self.find_slot(feeder).is_some_and(|each| self.get_label(each) == self.get_label(slot));
+            let rank_feeder = |feeder, feed_count, max_count| {
+                (rank_failure(feeder), feed_count >= max_count, !is_near(feeder), feed_count)
+            };
+            let rank_relay =
+                |relay| rank_feeder(get_incarnation(self, relay), count_fed(self, relay), max_relayed_count);
+            let relay = relays.min_by_key(|&relay| rank_relay(relay)).filter(|_| count_fed(self, slot) == 0);
+            let has_near_member = members.iter().any(|&(member, _)| is_near(member));
+            let Some((member, fed)) =
+                members.iter_mut().min_by_key(|(member, fed)| rank_feeder(*member, fed.len(), max_feed_count))
             else {
                 break;
             };
+            let is_nearer =
+                |relay| has_near_member && !is_near(*member) && matches!(rank_relay(relay), (None, false, false, _));
             let feeder = match relay {
-                Some(relay) if fed.len() >= FEEDS_PER_MEMBER => get_incarnation(self, relay),
+                Some(relay) if fed.len() >= FEEDS_PER_MEMBER || is_nearer(relay) => get_incarnation(self, relay),
                 _ => {
                     fed.push(slot);
                     *member

@@ -16,8 +16,7 @@ struct Upstream {
     incarnation: u64,
     failure_domain: String,
     host: Option<IpAddr>,
-    /// The followers to which it relays the log, as a number of leaves. Each costs half as much as a leaf, whose
-    /// payloads this replica must also receive. See `journal/follower-count.md`.
+    /// The followers to which it relays the log, as a number of leaves. Each costs about as much as one.
     relay_load: usize,
     max_leaf_count: usize,
     /// Its part of the leaves, rounded up.
@@ -95,7 +94,7 @@ impl Sequencer {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
                 host: daemon.map(|daemon| daemon.identity.address.ip()),
-                relay_load: relayed_counts.get(&incarnation).unwrap_or(&0) / 2,
+                relay_load: relayed_counts.get(&incarnation).copied().unwrap_or(0),
                 max_leaf_count: 0,
                 max_kept_count: 0,
                 leaves: Vec::new(),
@@ -235,15 +234,18 @@ impl Sequencer {
         set_max_leaf_counts(&mut upstreams, leaf_count);
         let ring_domains: hashbrown::HashSet<_> =
             upstreams.iter().map(|upstream| upstream.failure_domain.clone()).collect();
+        // The replacement of one follower stays empty until it is needed, because filling it would not lower the highest load.
+        let excess_counts =
+            upstreams.iter().map(|upstream| upstream.leaves.len().saturating_sub(upstream.max_leaf_count));
+        let max_share = upstreams.iter().map(|upstream| upstream.max_kept_count).max().unwrap_or(0);
+        let is_nearly_even = !self.replicas.followers.is_empty() && excess_counts.sum::<usize>() <= max_share;
         for upstream in &mut upstreams {
             // The first to move are those whose domain has another upstream.
             upstream.leaves.sort_by_key(|&slot| {
                 let domain = &self.get_daemon(slot).identity.failure_domain;
                 (!is_fixed(&slot), *domain != upstream.failure_domain, ring_domains.contains(domain))
             });
-            // A replacement for a follower stays empty until it is needed, because filling it would not lower the highest load.
-            let max_count =
-                if self.replicas.followers.is_empty() { upstream.max_leaf_count } else { upstream.max_kept_count };
+            let max_count = if is_nearly_even { upstream.max_kept_count } else { upstream.max_leaf_count };
             let kept_count = max_count.max(upstream.leaves.partition_point(is_fixed)).min(upstream.leaves.len());
             unassigned.extend(upstream.leaves.drain(kept_count..));
         }
