@@ -23,6 +23,19 @@ The simulator's example `load`, with 400 hosts, `--few-groups`, 0.75 s and seed 
 The first guess was that relays should go wherever a member's link has room. They should not: the further copies of the log lengthened a commit from 7 to 10 ms, and every message pays for the members' load about five times.
 The last two rows gain too little for another timer or another call in the poll.
 
+Later, with [paced links](link-clock.md), 80,000 sends/s and stalls of up to 5 ms, which make 1 ms visible:
+
+| Change | Agreed | Safe | Mean of `ordering` |
+| --- | --- | --- | --- |
+| None | 35.4 / 50.1 | 69.7 / 86.0 | 17.4 |
+| Released records do not wait for the feed's interval | 35.1 / 49.5 | 70.3 / 85.5 | 16.8 |
+| **The same, and that interval is 1.7 times as long** | **34.1 / 48.5** | **69.2 / 84.9** | **16.2** |
+| A member forwards to two holders, 2 and 3 hops ahead | 34.9 / 50.9 | 69.7 / 86.5 | 16.6 |
+| It forwards late in the hop | 35.9 / 51.6 | 72.4 / 88.1 | 17.5 |
+| One member fewer acknowledges each entry directly | 37.0 / 52.4 | 73.4 / 89.7 | 18.6 |
+
+Acknowledgements and reports used to start each of the feed's batches, so a released batch usually waited a second time. Now they mostly travel with the records.
+
 ## Acknowledgements
 
 | Option | Result |

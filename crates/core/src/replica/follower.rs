@@ -7,6 +7,7 @@ use std::time::Duration;
 use ordercast_wire::frame::peek_frame;
 
 use super::upstream::Upstream;
+use crate::Time;
 use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{ChannelHeader, Control, Kind, Malformed};
 use crate::format::messages::log::{RecordRun, Shortcut};
@@ -23,10 +24,15 @@ use crate::transport::context::Context;
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
 /// No shortcut is sent while the feed has this many unconsumed bytes. So the feed's congestion control bounds them too.
 const MAX_SHORTCUT_BACKLOG_BYTES: usize = 16 << 10;
+/// The arguments of [`Context::get_batch_interval`] for this follower's own client records, and for the rest of its feed.
+const RECORD_BATCH_COST: usize = 2;
+const FEED_BATCH_COST: usize = 6;
 
 /// The follower's end of one feed.
 struct Source {
     channel: Channel,
+    /// The earliest time for own client records outside the channel's batches.
+    records_due_at: Time,
     /// The total size of the client records in the channel, and of those that the feeder has taken.
     submitted_bytes: u64,
     taken_bytes: u64,
@@ -40,7 +46,14 @@ impl Source {
     fn new(feeder: SocketAddr, incarnation: u64, number: u64, aru: u64) -> Self {
         let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
         write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
-        Self { channel, submitted_bytes: 0, taken_bytes: 0, has_status: false, min_acked_offset: 0 }
+        Self {
+            channel,
+            records_due_at: Time(0),
+            submitted_bytes: 0,
+            taken_bytes: 0,
+            has_status: false,
+            min_acked_offset: 0,
+        }
     }
 
     fn write_run(&mut self, run: RecordRun) {
@@ -147,7 +160,7 @@ impl Follower {
         if self.is_source_current() {
             self.write_messages(context);
         }
-        self.source.channel.poll_batches(context, context.get_batch_interval(2));
+        self.source.channel.poll_batches(context, context.get_batch_interval(FEED_BATCH_COST));
         // A follower without a working ring stays silent, so that its leaves look for another upstream.
         if self.is_working(context) && self.source.has_status {
             self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
@@ -196,21 +209,24 @@ impl Follower {
     }
 
     /// Records stay with the upstream until the feed may send, so that one message carries all of them.
-    /// A report follows each progress of the ring.
+    /// The intake has already batched its own, so those leave at once and take the rest along. A report follows each progress of the ring.
     fn write_messages(&mut self, context: &mut Context) {
         let is_report_due = self.source.has_status && self.assessed_visit_count != Some(self.status.visit_count);
         let has_records =
             self.upstream.has_control_records() || (self.source.count_free_bytes() > 0 && self.upstream.has_records());
+        let is_urgent = has_records
+            && self.upstream.exchange.intake.released.get_size() > 0
+            && context.check_deadline(self.source.records_due_at);
         if !(has_records || is_report_due)
             || self.source.channel.sender.is_window_full()
-            || !context.check_deadline(self.source.channel.get_batch_time())
+            || !(is_urgent || context.check_deadline(self.source.channel.get_batch_time()))
         {
             return;
         }
         let report = is_report_due.then(|| self.build_report(context));
         let control_records = self.upstream.take_control_records(context.now);
         let mut run = self.take_own_run(context);
-        self.send_shortcut(context, &run, &control_records);
+        let has_shortcut = self.send_shortcut(context, &run, &control_records);
         let output = self.source.channel.sender.get_tail();
         if !control_records.is_empty() {
             write_message(output, &UpMessage::ControlRecords(control_records));
@@ -224,6 +240,12 @@ impl Follower {
                 break;
             }
             run = self.take_own_run(context);
+        }
+        if is_urgent {
+            self.source.records_due_at = context.now + context.get_batch_interval(RECORD_BATCH_COST);
+            if !has_shortcut {
+                self.source.channel.send_data(context);
+            }
         }
     }
 
@@ -256,7 +278,8 @@ impl Follower {
         Some(self.ring.config.members.iter().find(|member| member.incarnation == incarnation)?.address)
     }
 
-    fn send_shortcut(&self, context: &mut Context, run: &RecordRun, control_records: &[ControlRecord]) {
+    /// Returns whether it has sent one.
+    fn send_shortcut(&self, context: &mut Context, run: &RecordRun, control_records: &[ControlRecord]) -> bool {
         let sequencer = &self.upstream.replicated.sequencer;
         let mut acks = Vec::new();
         for record in control_records.iter().filter(|_| sequencer.safe.get_urgent_positions().is_some()) {
@@ -270,7 +293,9 @@ impl Follower {
         {
             let shortcut = Shortcut { generation: sequencer.generation, run: run.clone(), acks };
             context.send_control(address, &Control::Shortcut(shortcut));
+            return true;
         }
+        false
     }
 
     fn build_report(&mut self, context: &mut Context) -> FeedReport {
