@@ -4,8 +4,8 @@
 // - A pointer argument must be valid and not NULL, unless its function allows NULL. Names are NUL-terminated UTF-8.
 //   The library keeps no argument after the call.
 // - timeout_ms is 0 for a call that must not wait, and negative for no timeout. A signal does not end a wait.
-// - Threads can share a connection. Their calls run one at a time, in call order, and a timeout starts once the call
-//   runs. A waiting ordercast_receive delays no other call.
+// - Threads can share a connection. Their requests are accepted in call order, so one that waits for flow control
+//   delays or refuses the later ones. No other wait delays any call.
 // - A child of fork can only close an inherited connection, which does not affect the parent.
 
 #ifndef ORDERCAST_H
@@ -401,7 +401,8 @@ enum ordercast_status ordercast_join(const struct ordercast_connection *connecti
 // Requests the end of the membership of `group`, which ends with the connection's own leave view.
 enum ordercast_status ordercast_leave(const struct ordercast_connection *connection, const char *group, int timeout_ms);
 
-// Waits until every accepted request of the current connection has a position in the order. Events stay queued.
+// Waits until every request that the current connection has accepted before this call has a position in the order.
+// Events stay queued.
 //
 // It fails if the connection has ended with a request whose outcome is unknown, and once with
 // ORDERCAST_ERROR_SENDS_DENIED for the denials that no receive has reported.

@@ -1,13 +1,16 @@
 // Tests what the C interface adds to the Rust library, against the daemon at $ORDERCAST_SOCKET. The sanitizers check
 // that each result is freed.
 
+#define _GNU_SOURCE
 #include "support.h"
 #include <errno.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -116,6 +119,71 @@ static void test_threads_send_while_another_waits_for_an_event(ordercast_connect
     }
 }
 
+static pid_t get_daemon_process_id(void) {
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
+    snprintf(address.sun_path, sizeof address.sun_path, "%s", getenv("ORDERCAST_SOCKET"));
+    struct ucred credentials;
+    int descriptor = socket(AF_UNIX, SOCK_STREAM, 0);
+    REQUIRE(descriptor >= 0 && connect(descriptor, (struct sockaddr *)&address, sizeof address) == 0);
+    REQUIRE(getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &(socklen_t){sizeof credentials}) == 0);
+    REQUIRE(close(descriptor) == 0 && credentials.pid > 0);
+    return credentials.pid;
+}
+
+static void *flush_requests(void *connection) {
+    REQUIRE_OK(ordercast_flush(connection, TIMEOUT_MS));
+    return NULL;
+}
+
+static void *send_last_message(void *connection) {
+    REQUIRE_OK(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "z", 1, TIMEOUT_MS, NULL));
+    return NULL;
+}
+
+// Starts `function`, and returns once its thread is blocked in a system call.
+static pthread_t start_blocked_thread(void *(*function)(void *), ordercast_connection *connection) {
+    pthread_t thread;
+    REQUIRE(pthread_create(&thread, NULL, function, connection) == 0);
+    clockid_t clock_id;
+    struct timespec previous, current = {0};
+    REQUIRE(pthread_getcpuclockid(thread, &clock_id) == 0);
+    do {
+        previous = current;
+        poll(NULL, 0, 20);
+        REQUIRE(clock_gettime(clock_id, &current) == 0);
+    } while (current.tv_nsec == 0 || current.tv_nsec != previous.tv_nsec);
+    return thread;
+}
+
+// The daemon is paused until the other calls have returned, so a wait that holds the lock can only end with an error.
+static void test_waiting_flush_and_send_delay_no_receive(ordercast_connection *connection) {
+    // The kernel takes a frame of this size entirely or not at all.
+    static const char payload[1000];
+    const char *unused_group = "unused";
+    ordercast_event *event;
+    pid_t daemon_id = get_daemon_process_id();
+    REQUIRE(kill(daemon_id, SIGSTOP) == 0);
+    while (ordercast_send(connection, ORDERCAST_AGREED, &unused_group, 1, "", 0, 0, NULL) == ORDERCAST_OK &&
+           ordercast_flush(connection, 20) == ORDERCAST_OK) {
+    }
+    pthread_t flush_thread = start_blocked_thread(flush_requests, connection);
+    REQUIRE_OK(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "a", 1, 0, NULL));
+    while (ordercast_send(connection, ORDERCAST_AGREED, &unused_group, 1, payload, sizeof payload, 0, NULL) ==
+           ORDERCAST_OK) {
+    }
+    pthread_t send_thread = start_blocked_thread(send_last_message, connection);
+    REQUIRE(ordercast_receive(connection, 1, &event) == ORDERCAST_ERROR_TIMEOUT);
+    REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "b", 1, 0, NULL) == ORDERCAST_ERROR_REFUSED);
+    REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "c", 1, 1, NULL) == ORDERCAST_ERROR_TIMEOUT);
+    REQUIRE(kill(daemon_id, SIGCONT) == 0);
+    for (const char *expected = "az"; *expected != 0; expected++) {
+        event = receive_type(connection, ORDERCAST_EVENT_MESSAGE);
+        REQUIRE(memcmp(event->payload, expected, 1) == 0);
+        ordercast_free_event(event);
+    }
+    REQUIRE(pthread_join(flush_thread, NULL) == 0 && pthread_join(send_thread, NULL) == 0);
+}
+
 static void ignore_signal(int signal_number) {
     (void)signal_number;
 }
@@ -167,6 +235,7 @@ int main(void) {
         ordercast_connection *connection = open_member(transport, variant >= 2);
         test_invalid_arguments_are_errors(connection);
         test_threads_send_while_another_waits_for_an_event(connection);
+        test_waiting_flush_and_send_delay_no_receive(connection);
         test_event_loop_sleeps_once_it_has_no_work(connection);
         test_signals_neither_end_nor_restart_a_timeout(connection);
         test_child_can_only_close_the_connection(connection);

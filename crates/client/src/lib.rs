@@ -35,6 +35,8 @@ mod refill;
 mod registration;
 mod socket;
 mod views;
+#[doc(hidden)]
+pub mod waiter;
 
 #[cfg(feature = "tokio")]
 pub use asynchronous::AsyncConnection;

@@ -1,8 +1,9 @@
-//! The operations that a plain and a reconnecting connection have in common. A timeout of zero never waits.
+//! The operations that a plain and a reconnecting connection have in common. Only `close` waits.
 
 use std::os::fd::{AsRawFd, RawFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use ordercast::waiter::{FlushTarget, Waiter};
 use ordercast::{Connection, Error, ReconnectingConnection, ReconnectingEvent, Result, Service};
 
 pub enum Client {
@@ -66,36 +67,26 @@ impl Client {
         }
     }
 
-    /// Repeats `submit` while it is refused.
-    pub fn retry_request<T>(
-        &mut self,
-        timeout: Option<Duration>,
-        submit: impl Fn(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        let mut first_refusal_at = None;
-        loop {
-            match submit(self) {
-                Err(Error::Refused(_)) if timeout != Some(Duration::ZERO) => {}
-                result => return result,
-            }
-            let elapsed = first_refusal_at.get_or_insert_with(Instant::now).elapsed();
-            let remaining_time = timeout.map(|timeout| timeout.saturating_sub(elapsed));
-            match self {
-                Self::Plain { connection, .. } => connection.wait_until_sendable(remaining_time)?,
-                Self::Reconnecting(connection) => connection.wait_until_sendable(remaining_time)?,
-            }
+    /// Whether a request can have another result than a refusal.
+    pub fn is_sendable_or_ended(&mut self) -> bool {
+        match self {
+            Self::Plain { connection, .. } => connection.is_sendable().unwrap_or(true),
+            Self::Reconnecting(connection) => connection.is_sendable_or_ended(),
         }
     }
 
-    pub fn flush_requests(&mut self, timeout: Option<Duration>) -> Result<()> {
-        // A wait signals the descriptor, so an event loop that flushed with a timeout of zero would never sleep.
-        let is_flushed = match (self, timeout) {
-            (Self::Plain { connection, .. }, Some(Duration::ZERO)) => connection.is_flushed()?,
-            (Self::Reconnecting(connection), Some(Duration::ZERO)) => connection.is_flushed()?,
-            (Self::Plain { connection, .. }, _) => return connection.flush(timeout),
-            (Self::Reconnecting(connection), _) => return connection.flush(timeout),
-        };
-        if is_flushed { Ok(()) } else { Err(Error::Timeout) }
+    pub fn poll_flush(&mut self, target: &mut Option<FlushTarget>) -> Result<bool> {
+        match self {
+            Self::Plain { connection, .. } => connection.poll_flush(target),
+            Self::Reconnecting(connection) => connection.poll_flush(target),
+        }
+    }
+
+    pub fn handle_edges(&mut self, waiter: &Waiter) {
+        match self {
+            Self::Plain { connection, .. } => connection.handle_edges(waiter),
+            Self::Reconnecting(connection) => connection.handle_edges(waiter),
+        }
     }
 
     pub fn close(self, timeout: Option<Duration>) -> Result<()> {

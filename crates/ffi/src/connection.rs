@@ -3,9 +3,9 @@
 use std::ffi::c_int;
 use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use ordercast::{Error, ReconnectingConnection, Result};
+use ordercast::{ReconnectingConnection, Result};
 use parking_lot::FairMutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -15,15 +15,17 @@ use crate::client::Client;
 use crate::error::{ordercast_status, run_call};
 use crate::event::{export_event, ordercast_event};
 use crate::options::{ordercast_options, resolve_options};
+use crate::waits::{Timeout, Waits};
 
 /// A plain or a reconnecting connection to the local daemon.
 pub struct ordercast_connection {
-    /// A fair lock keeps the call order.
+    /// A fair lock keeps the call order. No call holds it during a wait.
     state: FairMutex<State>,
 }
 
-struct State {
-    client: Client,
+pub struct State {
+    pub client: Client,
+    pub waits: Waits,
     /// Whether a call is running, or has panicked. The client's stream can then have a gap.
     is_interrupted: bool,
 }
@@ -32,19 +34,26 @@ const PANIC_MESSAGE: &str = "an earlier call on this connection has panicked";
 
 impl ordercast_connection {
     fn new(client: Client) -> Box<Self> {
-        Box::new(Self { state: FairMutex::new(State { client, is_interrupted: false }) })
+        Box::new(Self { state: FairMutex::new(State { client, waits: Waits::default(), is_interrupted: false }) })
     }
 }
 
-/// Runs `operation` after the earlier calls, unless one has panicked.
 pub fn lock_client<T>(
     connection: Option<&ordercast_connection>,
     operation: impl FnOnce(&mut Client) -> Result<T>,
 ) -> Result<T> {
+    lock_state(connection, |state| operation(&mut state.client))
+}
+
+/// Runs `operation` after the earlier calls, unless one has panicked.
+pub fn lock_state<T>(
+    connection: Option<&ordercast_connection>,
+    operation: impl FnOnce(&mut State) -> Result<T>,
+) -> Result<T> {
     let mut state = require_pointer("connection", connection)?.state.lock();
     assert!(!state.is_interrupted, "{PANIC_MESSAGE}");
     state.is_interrupted = true;
-    let result = operation(&mut state.client);
+    let result = operation(&mut state);
     state.is_interrupted = false;
     result
 }
@@ -133,18 +142,15 @@ pub unsafe extern "C" fn ordercast_receive(
     run_call(|| {
         // SAFETY: The header requires a valid pointer.
         let output = unsafe { clear_output("event", event) }?;
-        let (timeout, mut first_wait_at) = (convert_timeout(timeout_ms), None);
+        let mut timeout = Timeout::new(convert_timeout(timeout_ms));
         loop {
             let wait = lock_client(connection, |client| {
                 if let Some(event) = client.try_receive()? {
                     *output = export_event(event, client.get_connection());
                     return Ok(None);
                 }
-                let elapsed = first_wait_at.get_or_insert_with(Instant::now).elapsed();
-                match timeout.map(|timeout| timeout.saturating_sub(elapsed)) {
-                    Some(Duration::ZERO) => Err(Error::Timeout),
-                    remaining_time => Ok(Some((client.get_descriptor()?, remaining_time))),
-                }
+                let remaining_time = timeout.get_remaining_time()?;
+                Ok(Some((client.get_descriptor()?, remaining_time)))
             })?;
             let Some((descriptor, remaining_time)) = wait else { return Ok(()) };
             wait_until_readable(descriptor, remaining_time)?;

@@ -15,3 +15,4 @@ mod members;
 mod options;
 mod requests;
 mod text;
+mod waits;

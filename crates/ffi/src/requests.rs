@@ -7,9 +7,10 @@ use ordercast::{Result, Service};
 
 use crate::arguments::{convert_array, convert_enumeration, convert_name, convert_output, convert_timeout};
 use crate::client::Client;
-use crate::connection::{lock_client, ordercast_connection};
+use crate::connection::ordercast_connection;
 use crate::enumerations::ordercast_service;
 use crate::error::{ordercast_status, run_call};
+use crate::waits::{Timeout, retry_request, wait_for_output};
 
 /// The largest payload of one message.
 pub const ORDERCAST_MAX_PAYLOAD_BYTES: usize = 1_048_576;
@@ -52,7 +53,7 @@ pub unsafe extern "C" fn ordercast_send(
             *name = unsafe { convert_name("a group", group) }?;
         }
         let submit = |client: &mut Client| client.try_send(service, &names[..group_count], payload);
-        let id = lock_client(connection, |client| client.retry_request(convert_timeout(timeout_ms), submit))?;
+        let id = retry_request(connection, convert_timeout(timeout_ms), submit)?;
         // SAFETY: The header requires a valid pointer or NULL.
         if let Some(output) = unsafe { convert_output(send_id) } {
             output.write(id);
@@ -74,9 +75,7 @@ pub unsafe fn run_named_request(
     run_call(|| {
         // SAFETY: The caller guarantees it.
         let name = unsafe { convert_name(parameter, name) }?;
-        lock_client(connection, |client| {
-            client.retry_request(convert_timeout(timeout_ms), |client| submit(client, name))
-        })
+        retry_request(connection, convert_timeout(timeout_ms), |client| submit(client, name))
     })
 }
 
@@ -103,11 +102,13 @@ pub unsafe extern "C" fn ordercast_leave(
     unsafe { run_named_request(connection, ("group", group), timeout_ms, Client::try_leave) }
 }
 
-/// Waits until every accepted request of the current connection has a position in the order. Events stay queued.
+/// Waits until every request that the current connection has accepted before this call has a position in the order.
+/// Events stay queued.
 ///
 /// It fails if the connection has ended with a request whose outcome is unknown, and once with
 /// ORDERCAST_ERROR_SENDS_DENIED for the denials that no receive has reported.
 #[unsafe(no_mangle)]
 pub extern "C" fn ordercast_flush(connection: Option<&ordercast_connection>, timeout_ms: c_int) -> ordercast_status {
-    run_call(|| lock_client(connection, |client| client.flush_requests(convert_timeout(timeout_ms))))
+    let (timeout, mut target) = (Timeout::new(convert_timeout(timeout_ms)), None);
+    run_call(|| wait_for_output(connection, timeout, |client| Ok(client.poll_flush(&mut target)?.then_some(()))))
 }

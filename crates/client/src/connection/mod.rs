@@ -3,6 +3,7 @@
 mod close;
 mod receive;
 mod send;
+mod sharing;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
@@ -14,7 +15,7 @@ use ordercast_wire::handshake::Welcome;
 
 pub(crate) use self::send::check_joinable_group;
 use crate::channel::Channel;
-use crate::poller::Poller;
+use crate::poller::{Poller, Readiness};
 use crate::views::Views;
 use crate::{ConnectOptions, Error, Member, Result, example};
 
@@ -225,13 +226,17 @@ assert!(connection.try_receive_ref()?.is_none());
     pub(crate) fn consume_edges(&mut self, timeout: Option<Duration>) -> Result<()> {
         self.require_owner()?;
         let readiness = self.open_poller()?.wait_for_edges(timeout)?;
+        self.handle_readiness(readiness);
+        Ok(())
+    }
+
+    fn handle_readiness(&mut self, readiness: Readiness) {
         if readiness.is_socket_ready {
             self.check_daemon();
         }
         if readiness.is_timer_expired {
             self.channel.check_liveness(Instant::now());
         }
-        Ok(())
     }
 
     /// Blocks until `condition` holds. Whenever it returns false, it has arranged for an edge.

@@ -70,6 +70,7 @@ impl Connector {
     }
 
     pub fn discard_connection(&mut self, mut connection: Connection) {
+        connection.signal_waiters();
         // A child of `fork` can have a copy of the descriptor, so closing it does not deregister it.
         if let Ok(descriptor) = connection.get_descriptor() {
             let _ = epoll::delete(&self.epoll, descriptor);

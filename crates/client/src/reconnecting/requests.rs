@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use ordercast_wire::lease::{GROUP_SUFFIX, MAX_LEASE, MIN_LEASE};
 
 use crate::connection::check_joinable_group;
+use crate::waiter::{FlushTarget, Waiter};
 use crate::{Connection, Error, ReconnectingConnection, Result, Service, example};
 
 /// A lease that outlasts a reformation of an idle ring at the default `suspicion_timeout`, and fails over within 0.5 s.
@@ -49,10 +50,33 @@ impl ReconnectingConnection {
 
     /// Like [`Connection::is_flushed`], for the requests of the current connection.
     pub fn is_flushed(&mut self) -> Result<bool> {
-        match self.run_request(Connection::is_flushed) {
+        self.poll_flush(&mut None)
+    }
+
+    /// Like [`Connection::poll_flush`]. It fails once the connection of `target` has been replaced.
+    #[doc(hidden)]
+    pub fn poll_flush(&mut self, target: &mut Option<FlushTarget>) -> Result<bool> {
+        let connection_id = self.connection.as_ref().map(Connection::get_connection_id);
+        if target.is_some_and(|target| Some(target.connection_id) != connection_id) {
+            return Err(Error::NotConnected);
+        }
+        match self.run_request(|connection| connection.poll_flush(target)) {
             Err(Error::Refused(_)) => Ok(false),
             result => result,
         }
+    }
+
+    #[doc(hidden)]
+    pub fn handle_edges(&mut self, waiter: &Waiter) {
+        if let Some(connection) = &mut self.connection {
+            connection.handle_edges(waiter);
+        }
+    }
+
+    /// Whether [`ReconnectingConnection::wait_until_sendable`] would return at once.
+    #[doc(hidden)]
+    pub fn is_sendable_or_ended(&mut self) -> bool {
+        self.connection.as_mut().is_none_or(|connection| connection.is_sendable().unwrap_or(true))
     }
 
     /// Like [`Connection::flush`], for the requests of the current connection. It does not cover earlier `unknown_sends`.
