@@ -55,6 +55,7 @@ use membership::daemons::Removal;
 pub(crate) use membership::quorum::NonVotingMembers;
 pub(crate) use membership::settings::GenerationSettings;
 use membership::stops::Stops;
+pub(crate) use roles::holders::Columns;
 #[cfg(test)]
 pub(crate) use roles::holders::HolderDomains;
 pub(crate) use roles::replicas::Feed;

@@ -18,7 +18,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::delay_estimator::DelayEstimator;
 use crate::format::timeouts::Timeouts;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{Columns, Sequencer};
 use crate::transport::context::Context;
 
 /// The least time for which a backup may lag behind the first one that has answered.
@@ -39,9 +39,7 @@ pub(super) struct Candidate {
 pub(super) struct Backups {
     /// In the order of preference.
     candidates: Vec<Candidate>,
-    /// By slot.
-    columns: Vec<u8>,
-    column_count: usize,
+    pub columns: Columns,
     /// From sending a batch until its first acknowledgement.
     pub ack_delay: DelayEstimator,
 }
@@ -52,7 +50,7 @@ impl Backups {
         let index =
             order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
         let (before, after) = order.split_at(index / group_size * group_size);
-        (self.column_count, self.columns) = sequencer.compute_columns(group_size);
+        self.columns = sequencer.compute_columns(group_size);
         let mut spares = sequencer.replicas.holders.spares.clone();
         let spare_index = index / group_size % spares.len().max(1);
         spares.rotate_left(spare_index);
@@ -64,21 +62,12 @@ impl Backups {
         };
         let mut slots = [after, before].concat();
         let (group, other_groups) = slots.split_at_mut(group_size.min(order.len()));
-        let is_uncovered = |&slot: &Slot| group.iter().all(|&holder| self.get_column(holder) != self.get_column(slot));
+        let get_column = |slot| self.columns.get_column(slot);
+        let is_uncovered = |&slot: &Slot| group.iter().all(|&holder| get_column(holder) != get_column(slot));
         // Each upstream of a group takes another one, which spreads that work over the column.
         let extra_slot = other_groups.iter().copied().filter(is_uncovered).take(index % group_size + 1).last();
-        other_groups
-            .sort_by_key(|&slot| (Some(slot) != extra_slot, self.get_column(slot) != self.get_column(own_slot)));
+        other_groups.sort_by_key(|&slot| (Some(slot) != extra_slot, get_column(slot) != get_column(own_slot)));
         self.candidates = slots.iter().chain(&spares).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
-    }
-
-    pub fn get_column(&self, slot: Slot) -> u8 {
-        self.columns.get(usize::from(slot)).copied().unwrap_or(0)
-    }
-
-    /// Iterates over all columns, starting with that of `slot`.
-    pub fn iterate_columns(&self, slot: Slot) -> impl Iterator<Item = u8> {
-        [self.get_column(slot)].into_iter().chain((0..=u8::MAX).take(self.column_count))
     }
 
     /// Returns the best candidate that `is_usable` accepts. Avoided ones come after the others, and spares last.

@@ -20,7 +20,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::descriptor::{Holders, write_descriptors};
 use crate::format::message_checksum::is_message_checksum_valid;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{Columns, Sequencer};
 use crate::transport::context::Context;
 
 /// A batch is released without a further copy after this many extra replicas were late.
@@ -75,6 +75,8 @@ pub(super) struct Batch {
     pub byte_count: usize,
     /// Includes this upstream's own, unless it is ineligible.
     copies: SmallVec<[BackupCopy; 8]>,
+    /// Those of `position`. With later ones, a second pusher would miss recipients of the first.
+    columns: Columns,
     first_ack_delay: Option<Duration>,
     /// How many further extra replicas may be tried, with the present one. It is zero if the batch needs none.
     extra_attempt_count: u8,
@@ -106,7 +108,7 @@ impl Batch {
         let own_copy = BackupCopy {
             slot: peers.slot,
             address: context.config.address,
-            column: Some(backups.get_column(peers.slot)),
+            column: Some(backups.columns.get_column(peers.slot)),
             is_extra: false,
             state: CopyState::Held,
         };
@@ -121,6 +123,7 @@ impl Batch {
             origins,
             byte_count,
             copies,
+            columns: backups.columns.clone(),
             first_ack_delay: None,
             extra_attempt_count: 0,
             is_released: false,
@@ -139,7 +142,7 @@ impl Batch {
         let is_hedged = batch.extra_attempt_count > 0 && byte_count <= MAX_HEDGED_BYTES;
         batch.add_copies(context, peers, backups, batch.count_required_copies(context) + usize::from(is_hedged));
         for message in batch.iterate_messages() {
-            let recipients = batch.select_recipients(backups, message, own_column);
+            let recipients = batch.select_recipients(message, own_column);
             peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
         }
         batch
@@ -228,13 +231,16 @@ impl Batch {
         if !self.is_released {
             self.add_copies(context, peers, backups, self.count_required_copies(context));
         }
-        while let Some(column) =
-            self.copies.iter().filter_map(|copy| copy.column).find(|&each| self.is_column_free(each))
+        while let Some(column) = self.find_free_column()
             && let Some(index) = self.copies.iter().position(|copy| is_held(copy.state) && copy.column.is_none())
         {
             self.copies[index].column = Some(column);
-            self.send_copy(peers, backups, &self.copies[index]);
+            self.send_copy(peers, &self.copies[index]);
         }
+    }
+
+    fn find_free_column(&self) -> Option<u8> {
+        self.columns.iterate_columns().find(|&column| self.is_column_free(column))
     }
 
     fn is_column_free(&self, column: u8) -> bool {
@@ -259,7 +265,9 @@ impl Batch {
             };
             let Some(&Candidate { slot, address, .. }) = backups.select_backup(now, is_usable) else { break };
             // A substitute takes over the pushes of the backup that it replaces.
-            let column = backups.iterate_columns(slot).find(|&column| self.is_column_free(column));
+            let column = Some(self.columns.get_column(slot))
+                .filter(|&own| self.is_column_free(own))
+                .or_else(|| self.find_free_column());
             self.copies.push(BackupCopy {
                 slot,
                 address,
@@ -269,29 +277,24 @@ impl Batch {
             });
         }
         for copy in &self.copies[previous_count..] {
-            self.send_copy(peers, backups, copy);
+            self.send_copy(peers, copy);
             context.wake_at(backups.get_bypass_time(context, now, self.first_ack_delay));
         }
     }
 
-    fn send_copy(&self, peers: &mut Peers, backups: &Backups, copy: &BackupCopy) {
+    fn send_copy(&self, peers: &mut Peers, copy: &BackupCopy) {
         let link = peers.links.get_link(peers.sequencer, copy.slot);
         for message @ Message { id, payload, .. } in self.iterate_messages() {
-            let recipients = self.select_recipients(backups, message, copy.column).collect();
+            let recipients = self.select_recipients(message, copy.column).collect();
             link.queue_message(&LinkMessage::Payload { id: *id, position: self.position, recipients, bytes: payload });
         }
         link.send_now(&LinkMessage::BackupRequest(self.number));
     }
 
     /// Iterates over the recipients of `message` in `column`, other than those with a copy.
-    fn select_recipients<'a>(
-        &'a self,
-        backups: &'a Backups,
-        message: &'a Message,
-        column: Option<u8>,
-    ) -> impl Iterator<Item = Slot> + 'a {
+    fn select_recipients<'a>(&'a self, message: &'a Message, column: Option<u8>) -> impl Iterator<Item = Slot> + 'a {
         let recipients =
-            message.recipients.iter().copied().filter(move |&slot| Some(backups.get_column(slot)) == column);
+            message.recipients.iter().copied().filter(move |&slot| Some(self.columns.get_column(slot)) == column);
         recipients.filter(|&slot| self.copies.iter().all(|copy| copy.slot != slot))
     }
 

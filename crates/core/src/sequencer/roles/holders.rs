@@ -1,5 +1,7 @@
 //! Which replicas hold payloads, and which ones replace a holder that has left.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -38,6 +40,24 @@ impl Default for HolderDomains {
 impl HolderTable {
     pub fn iterate_slots(&self) -> impl Iterator<Item = Slot> + '_ {
         self.order.iter().chain(&self.spares).copied()
+    }
+}
+
+/// A division of the replicas among the holders of a batch, each of which pushes to one part.
+#[derive(Clone, Default)]
+pub(crate) struct Columns {
+    count: usize,
+    by_slot: Arc<[u8]>,
+}
+
+impl Columns {
+    #[inline]
+    pub fn get_column(&self, slot: Slot) -> u8 {
+        self.by_slot.get(usize::from(slot)).copied().unwrap_or(0)
+    }
+
+    pub fn iterate_columns(&self) -> impl Iterator<Item = u8> {
+        (0..=u8::MAX).take(self.count)
     }
 }
 
@@ -95,9 +115,9 @@ impl Sequencer {
         slots
     }
 
-    /// Returns the number of columns for groups of `group_size` holders, and the column of each replica by slot. Each failure
-    /// domain has its own columns if the domains are about equal, and if that needs at most one further column.
-    pub fn compute_columns(&self, group_size: usize) -> (usize, Vec<u8>) {
+    /// Returns the columns for groups of `group_size` holders. Each failure domain has its own if the domains are about
+    /// equal, and if that needs at most one further column.
+    pub fn compute_columns(&self, group_size: usize) -> Columns {
         let table = &self.replicas.holders;
         let holder_counts = count_by_domain(&table.order, |slot| self.get_label(slot));
         let mut labels = Vec::from_iter(holder_counts.keys().copied());
@@ -114,7 +134,7 @@ impl Sequencer {
             columns[usize::from(slot)] = *column as u8;
             *column = (*column + domain_count) % column_count;
         }
-        (column_count, columns)
+        Columns { count: column_count, by_slot: columns.into() }
     }
 
     /// Whether the ring members serve leaves and back up payloads, because few followers are eligible.
