@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    Cluster, Fault, HostIndex, LinkCapacity, Parameters, Simulation, StallPattern, WorkloadParameters, parse_host_name,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, StallPattern,
+    WorkloadParameters, parse_host_name,
 };
 
 use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, get_wait, has_all_replicas};
@@ -237,6 +238,21 @@ fn load_is_carried_within_5_s_if_a_quarter_of_the_uplinks_are_too_slow_for_a_fol
     outcome.assert_only_affected(&weak_hosts);
     outcome.assert_no_disconnect();
     assert!(list_demoted_hosts(&outcome).iter().all(|host| weak_hosts.contains(host)));
+}
+
+/// Some healthy replicas then have only slow peers.
+#[test]
+fn many_slow_followers_leave_together_and_no_healthy_one_leaves() {
+    for seed in 0..4 {
+        let parameters = Parameters { seed, ..build_parameters(HOST_COUNT) };
+        let mut loaded = LoadedCluster::load_simulation(start_cluster(parameters, |_| true), build_workload(300));
+        let cluster = &mut loaded.simulation.cluster;
+        let slow_hosts = cluster.list_hosts_with_role(Role::Replica)[..8].to_vec();
+        let delay = Impairment::Delay { probability: 1.0, min: 30 * MILLISECOND, max: 30 * MILLISECOND };
+        cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_outbound(&slow_hosts, Filter::All, delay)]));
+        wait_until_replicas_match(&mut loaded.simulation, 5 * SECOND, |host| !slow_hosts.contains(&host));
+        assert_eq!(list_demoted_hosts(&loaded.finish_run()), BTreeSet::from_iter(slow_hosts), "seed = {seed}");
+    }
 }
 
 /// The followers arrive in several rounds, and a share of the leaves is not a whole number.

@@ -237,15 +237,17 @@ impl LatenessMeter {
         let send_rate = (pushed_bytes - reported_bytes).max(0) as f64 / 1000.0 / (now - reported_at).as_secs_f64();
         // A queue outlasts the burst that has filled it, and the window outlasts the queue.
         self.send_rate = (0.8 * f64::from(self.send_rate) + 0.2 * send_rate) as u32;
-        let rank_peers = |ignored_count| {
-            let peers = self.iterate_established_peers();
-            let mut results = Vec::from_iter(peers.map(|peer| peer.compute_lateness(now, timeout, ignored_count)));
-            results.sort_by_key(|lateness| lateness.compute_score(context.get_duration(Timeouts::FOLLOWER_LATENESS)));
+        let rank_peers = |ignored_count| -> (Vec<_>, Vec<_>) {
+            let measure_peer = |each: &PeerSamples| (each.compute_lateness(now, timeout, ignored_count), each.peer);
+            let mut results = Vec::from_iter(self.iterate_established_peers().map(measure_peer));
             results
+                .sort_by_key(|(lateness, _)| lateness.compute_score(context.get_duration(Timeouts::FOLLOWER_LATENESS)));
+            results.into_iter().unzip()
         };
-        let (sustained, typical) = (rank_peers(IGNORED_ROUND_COUNT), rank_peers(0));
+        let ((sustained, peers), (typical, _)) = (rank_peers(IGNORED_ROUND_COUNT), rank_peers(0));
         Some(LatenessReport {
             send_rate: self.send_rate,
+            best_peer: peers.first().map(|peer| peer.incarnation),
             sustained: select_sustained_lateness(&sustained, &typical),
             typical: typical.get(typical.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
         })

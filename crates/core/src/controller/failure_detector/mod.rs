@@ -18,6 +18,6 @@ pub(crate) use lateness::LatenessMeter;
 pub(crate) use leaf_detector::LeafFailureDetector;
 pub(crate) use progress_tracker::ProgressTracker;
 pub(crate) use record_stall::RecordStallDetector;
-pub(crate) use slow_replica::{SlowReplicaDetector, compute_median};
+pub(crate) use slow_replica::{SlowReplica, SlowReplicaDetector, compute_median};
 pub(crate) use stalled_member::StalledMemberDetector;
 pub(crate) use state_change_batcher::StateChangeBatcher;

@@ -54,6 +54,8 @@ pub(crate) struct SlowReplica {
     pub slot: Slot,
     /// Whether loss is the larger part of its score.
     pub is_lossy: bool,
+    /// Whether even its best peer is late, and may be the cause.
+    pub has_late_peers: bool,
 }
 
 #[derive(Default)]
@@ -206,11 +208,15 @@ impl SlowReplicaDetector {
                     });
                 }
                 if report.is_slow {
-                    slow_replicas.push((score, SlowReplica { slot, is_lossy }));
+                    slow_replicas.push((score, slot, is_lossy));
                 }
             }
         }
-        slow_replicas.sort_by_key(|&(score, _)| std::cmp::Reverse(score));
-        slow_replicas.into_iter().map(|(_, replica)| replica).collect()
+        slow_replicas.sort_by_key(|&(score, ..)| std::cmp::Reverse(score));
+        let describe_replica = |(_, slot, is_lossy)| {
+            let peer = self.reports[&slot].lateness.best_peer.and_then(|peer| sequencer.find_slot(peer));
+            SlowReplica { slot, is_lossy, has_late_peers: peer.is_some_and(|peer| self.is_late(peer)) }
+        };
+        slow_replicas.into_iter().map(describe_replica).collect()
     }
 }

@@ -47,9 +47,9 @@ fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usi
 
 /// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
 /// Ineligible replicas count as gone: copying their payloads makes the remaining ones late.
-pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool {
+pub(super) fn count_spare_replicas(config: &Config, sequencer: &Sequencer) -> usize {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
-    sequencer.replicas.holders.iterate_slots().count() > replica_count - replica_count.div_ceil(6)
+    sequencer.replicas.holders.iterate_slots().count().saturating_sub(replica_count - replica_count.div_ceil(6))
 }
 
 /// Returns the followers beyond the replica count: the worst of the failure domains with the most replicas.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::LeaderState;
 use super::demotions::Demotions;
 use super::exchanges::Exchanges;
-use super::follower_selection::{can_spare_replica, select_followers, select_surplus_followers};
+use super::follower_selection::{count_spare_replicas, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use super::ring_spread::{
@@ -15,10 +15,10 @@ use super::scores::Scores;
 use super::transfer::{Snapshot, Transfer, poll_export};
 use crate::Time;
 use crate::base::daemon_set::Slot;
-use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
+use crate::controller::failure_detector::{SlowReplica, SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::messages::transfer::get_first_transfer_number;
-use crate::format::record::{ControlRecord, StateChange};
+use crate::format::record::{Attachment, ControlRecord, StateChange};
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::{DemotionReason, ReformationReason};
 use crate::format::timeouts::Timeouts;
@@ -60,7 +60,8 @@ pub(crate) struct Planner {
     retirements: Retirements,
     pub slow_replicas: SlowReplicaDetector,
     stalled_members: StalledMemberDetector,
-    /// No further follower is demoted as slow before this, so that the last demotion is applied first.
+    /// The followers in the last request for a demotion as slow, and the earliest time of the next request.
+    slow_followers: Vec<Attachment>,
     follower_demotion_at: Time,
     /// Since when a member has been slow.
     slow_since: Option<Time>,
@@ -354,7 +355,7 @@ impl Planner {
         })
     }
 
-    /// Demotes a slow follower, and returns a member that must leave the ring.
+    /// Demotes the slow followers, and returns a member that must leave the ring.
     fn poll_faults(
         &mut self,
         context: &mut Context,
@@ -368,14 +369,8 @@ impl Planner {
             (self.slow_replicas.list_slow_replicas(context, sequencer, is_ring_busy))
                 .into_iter()
                 .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
-        if let Some(follower) = followers.first()
-            && context.now >= self.follower_demotion_at
-            && can_spare_replica(context.config, sequencer)
-        {
-            self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
-            let (change, attachment) =
-                (StateChange::Demote(DemotionReason::Slow), sequencer.get_attachment(follower.slot));
-            leader.control_records.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+        if let Some(record) = self.poll_slow_followers(context, sequencer, circulation, &followers) {
+            leader.control_records.queue_request(record);
         }
         let slow_since = self.slow_since.take().unwrap_or(context.now);
         for member in members {
@@ -390,6 +385,33 @@ impl Planner {
         }
         let index = self.stalled_members.find_stalled_index(context, ring, circulation, !self.transfers.is_empty())?;
         Some((*ring.config.members.get(index)?, ReformationReason::SlowMember))
+    }
+
+    /// Returns the demotion of the slow `followers`, which have the worst first. One whose peers may be the cause waits
+    /// for the others' demotion, which gives it new peers.
+    fn poll_slow_followers(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        circulation: &Circulation,
+        followers: &[SlowReplica],
+    ) -> Option<ControlRecord> {
+        if followers.is_empty() || context.now < self.follower_demotion_at {
+            return None;
+        }
+        // Until a request is applied, another one could exceed the spare replicas.
+        self.slow_followers.retain(|&attachment| sequencer.is_current(attachment));
+        if self.slow_followers.is_empty() {
+            let mut slots = Vec::from_iter(followers.iter().filter(|each| !each.has_late_peers).map(|each| each.slot));
+            slots.extend(slots.is_empty().then_some(followers[0].slot));
+            slots.truncate(count_spare_replicas(context.config, sequencer));
+            self.slow_followers = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
+        }
+        if self.slow_followers.is_empty() {
+            return None;
+        }
+        self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
+        Some(ControlRecord::ChangeState(StateChange::Demote(DemotionReason::Slow), self.slow_followers.clone()))
     }
 
     /// The transfers end once this member has applied the record.

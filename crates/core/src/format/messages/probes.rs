@@ -30,6 +30,8 @@ pub(crate) struct LatenessReport {
     pub typical: Lateness,
     /// What the replica has recently sent, in bytes per millisecond.
     pub send_rate: u32,
+    /// The incarnation of the peer of `sustained`.
+    pub best_peer: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
