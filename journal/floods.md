@@ -38,3 +38,8 @@ The origin needs the sizes of large groups, so the announcements of [dense group
 The final rule gave 1.0 to 1.8 times the usual p99 in the four middle rows; see [Performance](../docs/performance.md#floods).
 The last row misses the goal. One such message occupies every stream for over 100 ms, so only a rate below one in 10 s would hide it from the p99.
 Sending its payload in paced parts would remove that wait, and is not built.
+
+## Confirmation rounds
+
+An idle cluster paced two clients that exchanged messages of 1 MiB, at 107 ms each. A cluster counts as idle if a connection's confirmations are under 8 positions apart, and each request's round had doubled its 2 positions.
+The origin gets the first item of every round, so it now subtracts the rounds. A higher limit would instead count a busier cluster without rounds as idle.

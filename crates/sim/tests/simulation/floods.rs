@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::status::Role;
-use ordercast_sim::{Simulation, WorkloadParameters};
+use ordercast_sim::{Cluster, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, get_wait, has_all_replicas};
@@ -128,5 +128,22 @@ fn flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its
     assert!(ordered_count < 1500, "{ordered_count} messages were ordered");
     assert!(confirmed_count >= 200, "{confirmed_count} messages were confirmed");
     assert_eq!(simulation.cluster.get_unconfirmed_count(neighbor), 0);
+    simulation.finish_run();
+}
+
+/// Each request also has a confirmation round, whose items are no traffic of other clients.
+#[test]
+fn exchange_of_1_mib_messages_is_not_paced_on_an_idle_cluster() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
+    let clients = [3, 4].map(|host| (simulation.cluster.connect_client(host, "peer").unwrap(), format!("peer/{host}")));
+    clients.iter().for_each(|(connection, group)| simulation.cluster.join_group(*connection, group));
+    simulation.run_for(SECOND);
+    for index in 0..30 {
+        let (sender, group) = (clients[index % 2].0, &clients[1 - index % 2].1);
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &[group], 1 << 20));
+        let is_confirmed = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+        let wait = simulation.wait_until("the message is confirmed", SECOND, is_confirmed);
+        assert!(wait < 30 * MILLISECOND, "message {index} waited {wait:?}");
+    }
     simulation.finish_run();
 }

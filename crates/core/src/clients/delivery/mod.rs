@@ -431,7 +431,8 @@ impl Delivery {
             ClusterItem::SendDelay { daemon, delay_ms } => {
                 context.output.report_send_delay(&daemon, std::time::Duration::from_millis(delay_ms.into()))
             }
-            ClusterItem::PositionSum(_) | ClusterItem::RoundStart => {}
+            ClusterItem::PositionSum(_) => {}
+            ClusterItem::RoundStart => clients.round_count += 1,
             ClusterItem::RoundEnd(position) => clients.end_confirmation_round(context.output, position),
             ClusterItem::Departure(DepartureUpdate::Incomplete(ids)) => clients.begin_departures(&ids),
             ClusterItem::Departure(DepartureUpdate::Complete(ids)) => clients.end_departures(&ids),

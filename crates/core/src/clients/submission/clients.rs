@@ -154,6 +154,8 @@ pub(crate) struct Clients {
     pub caller_time: Time,
     /// The position of the item that is being handled.
     pub position: u64,
+    /// The confirmation rounds up to that position. Each takes two positions that are no client's traffic.
+    pub round_count: u64,
     /// The highest fencing token of every generation that this process has been in.
     pub highest_token: u64,
     pub tail: Tail,
@@ -200,6 +202,7 @@ impl Clients {
             buffer_limit: SendBufferLimit::default(),
             caller_time: Time(0),
             position: 0,
+            round_count: 0,
             highest_token: 0,
             tail: Tail::default(),
             traffic: None,
@@ -528,7 +531,7 @@ impl Clients {
         assert!(self.pending_join_count <= self.pending_request_count);
         assert!(self.sender_count <= self.pending_request_count);
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
-        connection.work_window.confirm_request(request.work, self.position);
+        connection.work_window.confirm_request(request.work, self.position.saturating_sub(2 * self.round_count));
         let paced_until = connection.paced_until;
         if let Some(client) = connection.client {
             output.record_request_position(client, request.is_safe);

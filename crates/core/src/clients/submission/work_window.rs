@@ -86,13 +86,14 @@ impl WorkWindow {
         }
     }
 
+    /// `position` omits the items of confirmation rounds.
     #[inline]
     pub fn confirm_request(&mut self, work: u32, position: u64) {
         if work as usize <= WINDOW_WORK {
             self.unordered_work -= work as usize;
         }
         let previous_position = std::mem::replace(&mut self.last_position, position);
-        self.is_cluster_idle = position - previous_position < MIN_SHARED_POSITION_COUNT;
+        self.is_cluster_idle = position.saturating_sub(previous_position) < MIN_SHARED_POSITION_COUNT;
     }
 }
 
