@@ -9,7 +9,7 @@ although a batch had at most an eighth of it, so one origin got about 18,000 sen
 ## Design
 
 The daemons' lags are merged as a histogram of 16 buckets, so that a quantile can be read from it. A batch occupies its intake's window until its position, and then for that delay.
-The rate is thus the window divided by the whole queue, as in TCP, and falls without any decision. The window itself changes once per cycle, by half of the relative distance to a target delay, plus 16 KiB.
+The rate is thus the window divided by the whole queue, as in TCP, and falls without any decision. The window itself changes once per cycle, by half of the relative distance to a target delay, plus 3 KiB for each origin.
 
 | Option | Result |
 | --- | --- |
@@ -36,10 +36,28 @@ By itself, on 400 hosts with 150,000 offered for 1.5 + 1.5 s, the rule ordered 1
 
 A ring without followers still stops at a delay of 50 ms. Its signal returns within one rotation, and its window is shared, so no burst follows.
 
+## Overload of equal links
+
+`replicas::overload` offers twice the highest rate of 1,200 sends/s for 10 s, on links of 40 Mbit/s, and then 900 for 6 s. Each row adds to the previous one. All but the first have four seeds.
+
+| Rule | Ordered per second | Lowest quarter of a second | Demotions | Refused afterwards, of 5,400 |
+| --- | --- | --- | --- | --- |
+| The two flags, one seed | 1,490 | 804 | Not counted | 2,816 |
+| The new window, and the send buffer's rule below | 970 to 1,130 | 652 | 17 to 19 | 310 to 2,460 |
+| A follower that sends about the median may queue while most replicas do, as a member could before | 1,470 to 1,500 | 1,308 | 0 to 14 | 14 to 162 |
+| The longer of the cluster's delay and the intake's own counts, instead of their sum (chosen) | 1,440 to 1,460 | 1,176 | 0 | 10 to 44 |
+
+**Wrong guess:** that a steady queue is harmless. The flags had drained every link twice a second. With a standing queue, the fullest link's follower was demoted as slow, and then the next one, and each demotion added fetches and a snapshot.
+The sum of the delays counted that link's queue twice for its own intake, which then got less than its usual load while the others drained their backlogs.
+Half the target of 100 ms changed nothing here. Without the sum, 100 ms lengthened the queues of slow hosts, so it is now 75. Three times the increment, or counting a quarter of the own queue, brought the demotions back.
+
 ## Fetches
 
 A replica fetched a payload 25 ms after its item, although the push was only queued behind others. Each push has the position at which its batch was taken, and a link is in order.
 So the fetch now waits while pushes keep arriving from a holder and all precede the item. That needs no further message.
+The remaining fetches follow a leaf's move, for the payloads that were pushed to its previous upstream.
+
+Requests for ranges were not built. A request has about 30 bytes and shares a batch with the others, so the payloads are the whole cost. A replica requests at most 2 MiB of them at once.
 
 ## The send buffer after an overload
 

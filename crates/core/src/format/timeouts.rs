@@ -98,7 +98,7 @@ impl Timeouts {
     /// The unit of a `QueueDelay`.
     pub const QUEUE_DELAY_UNIT: Timeout = Timeout::from_millis(2);
     /// The queueing delay that the intakes keep in an overload. It must stay far below the lags that cost a role.
-    pub const TARGET_QUEUE_DELAY: Timeout = Timeout::from_millis(100);
+    pub const TARGET_QUEUE_DELAY: Timeout = Timeout::from_millis(75);
     /// The time constant with which an intake's unused window returns to its base size.
     pub const WINDOW_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// The least lag at which a follower is demoted.

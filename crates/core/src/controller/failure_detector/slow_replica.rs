@@ -23,7 +23,7 @@ const MEDIAN_FACTOR: u32 = 2;
 /// A replica that sends more than this percentage of its role's median may have a longer queue. Its load would move with
 /// the role, as for a large message, a busy origin or a leaf that catches up.
 const USUAL_RATE_PERCENT: u64 = 150;
-/// While most replicas have a queue, the same holds for a ring member that sends this percentage.
+/// While most replicas have a queue, the same holds for one that sends this percentage.
 const SATURATED_RATE_PERCENT: u64 = 95;
 /// In bytes per millisecond. The replies to pings alone differ by about this much.
 const NEGLIGIBLE_RATE: u32 = 1000;
@@ -162,9 +162,8 @@ impl SlowReplicaDetector {
             let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
             for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
                 let LatenessReport { sustained, send_rate, .. } = report.lateness;
-                // Full links cap every rate, so the member with the most load sends no more than the others.
-                let is_saturated = !is_follower
-                    && median_score > TOLERATED_SCORE
+                // Full links cap every rate, so the replica with the most load sends no more than the others.
+                let is_saturated = median_score > TOLERATED_SCORE
                     && 100 * u64::from(send_rate) >= SATURATED_RATE_PERCENT * u64::from(median_rate);
                 if is_saturated
                     || 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))

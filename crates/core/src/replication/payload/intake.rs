@@ -104,7 +104,7 @@ impl Intake {
             }
             let has_records = streams.has_records();
             if has_records {
-                self.window.limited_at = context.now;
+                (self.window.limited_at, self.window.origin_count) = (context.now, streams.as_slice().len());
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
             }
             self.meter.is_window_limiting = has_records;

@@ -4,7 +4,7 @@
 //!
 //! A batch occupies the window for one *cycle*: until it has its position, and then for the cluster's queueing delay. So
 //! a longer queue lowers the rate at once and in proportion, without a change of the window. Each cycle then scales the
-//! window by the ratio of the target cycle to the actual one, and adds a constant, which equalizes the busy intakes.
+//! window by the ratio of the target cycle to the actual one, and adds a constant, which equalizes the busy origins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,8 +18,8 @@ use crate::transport::context::Context;
 const BASE_WINDOW_BYTES: usize = 256 << 10;
 const MIN_WINDOW_BYTES: usize = 16 << 10;
 const MAX_WINDOW_BYTES: usize = 8 << 20;
-/// What each cycle adds.
-const INCREMENT_BYTES: usize = 16 << 10;
+/// What each cycle adds for each origin.
+const INCREMENT_BYTES: usize = 3 << 10;
 /// A batch has at most the window divided by this, so that a backlog does not leave as one burst.
 const BATCHES_PER_WINDOW: usize = 8;
 
@@ -33,6 +33,8 @@ pub(super) struct IntakeWindow {
     path_delay: Duration,
     /// When the window has last left records waiting.
     pub limited_at: Time,
+    /// The daemons that this upstream serves.
+    pub origin_count: usize,
     updated_at: Time,
 }
 
@@ -45,6 +47,7 @@ impl Default for IntakeWindow {
             cluster_delay: Duration::ZERO,
             path_delay: Duration::MAX,
             limited_at: Time(0),
+            origin_count: 1,
             updated_at: Time(0),
         }
     }
@@ -89,11 +92,12 @@ impl IntakeWindow {
 
     /// Returns the part by which a cycle of batches with this `ordering_delay` changes the window.
     fn compute_growth(&self, context: &Context, ordering_delay: Duration) -> f64 {
-        // Its own queue counts half, because a slow holder can cause one at any rate of this intake.
-        let queue_delay = self.cluster_delay + (ordering_delay - self.path_delay) / 2;
+        // Its own queue counts half, because a slow holder can cause one at any rate of this intake. A sum
+        // would count the queue of this host's link twice, and starve its origins.
+        let queue_delay = self.cluster_delay.max((ordering_delay - self.path_delay) / 2);
         let target_delay = context.get_duration(Timeouts::TARGET_QUEUE_DELAY) + self.path_delay;
         let cycle = (ordering_delay + self.cluster_delay).max(Duration::from_micros(1));
         let error = target_delay.div_duration_f64(cycle) - queue_delay.div_duration_f64(cycle);
-        (error / 2.0).min(1.0) + INCREMENT_BYTES as f64 / self.byte_count as f64
+        (error / 2.0).min(1.0) + (self.origin_count * INCREMENT_BYTES) as f64 / self.byte_count as f64
     }
 }
