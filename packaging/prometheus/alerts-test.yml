@@ -12,7 +12,9 @@ tests:
         alertname: OrdercastNoQuorum
         exp_alerts: &firing
           - exp_labels: { severity: critical, job: ordercast }
-            exp_annotations: { summary: "No daemon is active, so nothing is ordered." }
+            exp_annotations:
+              summary: "No daemon is active, so nothing is ordered."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastnoquorum
       - { eval_time: 6m, alertname: OrdercastNoQuorum, exp_alerts: [] }
       - { eval_time: 9m, alertname: OrdercastNoQuorum, exp_alerts: *firing }
   - name: Non-voters do not hide missing hosts.
@@ -26,4 +28,6 @@ tests:
         alertname: OrdercastQuorumAtRisk
         exp_alerts:
           - exp_labels: { severity: critical, job: ordercast }
-            exp_annotations: { summary: "Only 3 hosts are active, which is at most 70% of the configured hosts." }
+            exp_annotations:
+              summary: "Only 3 hosts are active, which is at most 70% of the configured hosts."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastquorumatrisk

@@ -1,4 +1,4 @@
-# Example alert rules for a scrape job named `ordercast`. docs/operations.md says what to do about each.
+# Alert rules for a scrape job named `ordercast`. Each `runbook_url` is in the manual that the Debian package installs.
 # Every daemon reports the cluster-wide figures, so those rules aggregate over the job and fire once.
 groups:
   - name: ordercast
@@ -10,6 +10,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No daemon is active, so nothing is ordered.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastnoquorum
 
       - alert: OrdercastQuorumAtRisk
         expr: >-
@@ -19,6 +20,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Only {{ $value }} hosts are active, which is at most 70% of the configured hosts.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastquorumatrisk
 
       - alert: OrdercastDaemonDown
         expr: up{job="ordercast"} == 0
@@ -26,6 +28,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} does not answer.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemondown
 
       - alert: OrdercastDaemonInactive
         expr: ordercast_active == 0 and on (job) max by (job) (ordercast_active) == 1
@@ -33,12 +36,53 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} runs but is outside the membership.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemoninactive
+
+      - alert: OrdercastDaemonRemoved
+        expr: max by (job, reason) (increase(ordercast_removals_total{reason!="graceful_stop"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A daemon was removed for {{ $labels.reason }}. `ordercast status` names it.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonremoved
+
+      - alert: OrdercastClientsDisconnected
+        expr: increase(ordercast_client_disconnects_total{reason!~"daemon_stopped|slow_reader"}[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} disconnected clients for {{ $labels.reason }}. Its log names them.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastclientsdisconnected
+
+      - alert: OrdercastRequestsDiscarded
+        expr: increase(ordercast_discarded_requests_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} discarded accepted requests. Its log names their clients.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastrequestsdiscarded
+
+      - alert: OrdercastDaemonLags
+        expr: >-
+          increase(ordercast_stream_lag_seconds_count[10m])
+          - ignoring (le) increase(ordercast_stream_lag_seconds_bucket{le="1.0"}[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} has delivered events more than 1 s late.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonlags
+
+      - alert: OrdercastEventLoopStalls
+        expr: >-
+          increase(ordercast_loop_stall_seconds_count[10m])
+          - ignoring (le) increase(ordercast_loop_stall_seconds_bucket{le="0.05"}[10m]) > 20
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} has stalled for over 50 ms more than 20 times in 10 minutes.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercasteventloopstalls
 
       - alert: OrdercastFrequentSuspensions
         expr: max by (job) (increase(ordercast_suspensions_total[15m])) > 10
         labels: { severity: warning }
         annotations:
           summary: More than 10 suspensions in 15 minutes. `ordercast status` names the hosts.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastfrequentsuspensions
 
       - alert: OrdercastFrequentReformations
         expr: max by (job) (increase(ordercast_reformations_total[15m])) > 10
@@ -46,6 +90,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The ring keeps reforming. `ordercast status` names the hosts and the causes.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastfrequentreformations
 
       - alert: OrdercastSlowToken
         expr: >-
@@ -55,6 +100,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Under load, the token's p99 rotation time is {{ $value | humanizeDuration }}.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastslowtoken
 
       - alert: OrdercastHighDeliveryLatency
         expr: histogram_quantile(0.99, rate(ordercast_delivery_latency_seconds_bucket[5m])) > 0.25
@@ -62,6 +108,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Messages from {{ $labels.instance }} have a p99 delivery latency of {{ $value | humanizeDuration }}.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercasthighdeliverylatency
 
       - alert: OrdercastAdmissionRefused
         expr: rate(ordercast_admission_refusals_total[2m]) > 0
@@ -69,6 +116,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} refuses another, or is refused. `ordercast status` gives the reason.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastadmissionrefused
 
       - alert: OrdercastSendsRefused
         expr: rate(ordercast_refused_sends_total[2m]) > 0
@@ -76,12 +124,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} keeps refusing sends.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastsendsrefused
 
       - alert: OrdercastSlowReaderDisconnected
         expr: increase(ordercast_slow_reader_disconnects_total[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} disconnected a slow reader. Its log names the client.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastslowreaderdisconnected
 
       - alert: OrdercastConnectionsRejected
         expr: rate(ordercast_rejected_connections_total[2m]) > 0 or rate(ordercast_accept_errors_total[2m]) > 0
@@ -89,6 +139,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} keeps rejecting clients.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastconnectionsrejected
 
       - alert: OrdercastKernelDrops
         expr: rate(ordercast_kernel_drops_total[2m]) > 0
@@ -96,6 +147,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The UDP receive buffer at {{ $labels.instance }} overflows.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastkerneldrops
 
       - alert: OrdercastPacketLoss
         expr: >-
@@ -105,6 +157,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} resends {{ $value | humanizePercentage }} of its datagrams.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastpacketloss
 
       - alert: OrdercastUnauthenticatedDatagrams
         expr: rate(ordercast_authentication_failures_total[2m]) > 0 or rate(ordercast_version_mismatches_total[2m]) > 0
@@ -112,3 +165,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} receives datagrams with another key or envelope version.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastunauthenticateddatagrams

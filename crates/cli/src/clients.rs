@@ -1,95 +1,121 @@
 //! `ordercast clients`.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::thread;
 use std::time::Duration;
 
-use ordercast_daemon::admin::{ClientStatus, Report, Topic};
+use ordercast_daemon::admin::{ClientBaseline, ClientRates, ClientStatus, Report, Topic};
 use serde::Serialize;
 
-use crate::escape::escape_text;
+use crate::escape::{escape_text, join_names};
 use crate::hosts::collect_reports;
-use crate::output::{VariantName, write_json, write_table};
-use crate::socket::{RateReportArgs, ReportArgs, SamplePair, SocketArgs, compute_rate};
+use crate::output::{VariantName, write_diagnostic, write_json, write_table};
+use crate::socket::{RateReportArgs, SamplePair, SocketArgs, draw_measurement_id};
 
 pub const COLUMN_TITLES: [&str; 8] =
     ["CLIENT", "PID", "TRANSPORT", "SENDS/S", "REFUSED", "EVENTS/S", "UNREAD BYTES", "OF LIMIT"];
 
-#[derive(Serialize)]
-pub struct ClientRow {
-    #[serde(flatten)]
-    client: ClientStatus,
-    sends_per_second: f64,
-    events_per_second: f64,
+#[derive(clap::Args)]
+pub struct ClientsArgs {
+    #[command(flatten)]
+    rates: RateReportArgs,
+    /// The order of the rows [default: rate with --cluster, and otherwise unread]
+    #[arg(long, value_name = "KEY")]
+    sort: Option<SortKey>,
 }
 
-impl ClientRow {
-    pub fn format_cells(&self) -> [String; COLUMN_TITLES.len()] {
-        let client = &self.client;
-        [
-            escape_text(&client.name).to_string(),
-            client.process_id.map_or("-".to_owned(), |process_id| process_id.to_string()),
-            VariantName(client.transport).to_string(),
-            format!("{:.0}", self.sends_per_second),
-            client.refused_count.to_string(),
-            format!("{:.0}", self.events_per_second),
-            client.queued_bytes.to_string(),
-            format!("{}%", 100 * client.queued_bytes / client.receive_limit_bytes.max(1)),
-        ]
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum SortKey {
+    /// Sends per second, then events per second
+    Rate,
+    /// Unread bytes
+    Unread,
+}
+
+impl SortKey {
+    fn compare_rows(self, left: &ClientRates, right: &ClientRates) -> Ordering {
+        let by_sends = right.sends_per_second.total_cmp(&left.sends_per_second);
+        let by_rate = by_sends.then(right.events_per_second.total_cmp(&left.events_per_second));
+        let by_unread = right.client.queued_bytes.cmp(&left.client.queued_bytes);
+        let order = match self {
+            Self::Rate => by_rate.then(by_unread),
+            Self::Unread => by_unread,
+        };
+        order.then_with(|| left.client.name.cmp(&right.client.name))
     }
 }
 
-/// Returns one row for each client of `later`, by decreasing unread bytes.
-pub fn compute_rows(earlier: &[ClientStatus], later: &[ClientStatus], elapsed: Duration) -> Vec<ClientRow> {
-    let earlier_counts: HashMap<_, _> =
-        earlier.iter().map(|client| (client.connection_id, (client.sent_count, client.delivered_count))).collect();
-    let compute_row = |client: &ClientStatus| {
-        let (sent_count, delivered_count) = earlier_counts.get(&client.connection_id).copied().unwrap_or_default();
-        ClientRow {
-            sends_per_second: compute_rate(sent_count, client.sent_count, elapsed),
-            events_per_second: compute_rate(delivered_count, client.delivered_count, elapsed),
-            client: client.clone(),
-        }
-    };
-    let mut clients: Vec<_> = later.iter().collect();
-    clients.sort_by_key(|&client| (Reverse(client.queued_bytes), &client.name));
-    clients.into_iter().map(compute_row).collect()
+pub fn format_cells(row: &ClientRates) -> [String; COLUMN_TITLES.len()] {
+    let client = &row.client;
+    [
+        escape_text(&client.name).to_string(),
+        client.process_id.map_or("-".to_owned(), |process_id| process_id.to_string()),
+        VariantName(client.transport).to_string(),
+        format!("{:.0}", row.sends_per_second),
+        client.refused_count.to_string(),
+        format!("{:.0}", row.events_per_second),
+        client.queued_bytes.to_string(),
+        format!("{}%", 100 * client.queued_bytes / client.receive_limit_bytes.max(1)),
+    ]
+}
+
+/// Returns one row for each client of `later`.
+pub fn compute_rows(
+    earlier: &[ClientStatus],
+    later: &[ClientStatus],
+    elapsed: Duration,
+    key: SortKey,
+) -> Vec<ClientRates> {
+    let baseline = ClientBaseline::new(earlier);
+    let mut rows = Vec::from_iter(later.iter().map(|client| baseline.compute_rates(client.clone(), elapsed)));
+    rows.sort_by(|left, right| key.compare_rows(left, right));
+    rows
 }
 
 #[derive(Serialize)]
-struct ReaderRow {
+struct ClusterRow {
     daemon: String,
     #[serde(flatten)]
-    client: ClientStatus,
+    rates: ClientRates,
 }
 
-fn run_cluster_clients(args: &ReportArgs) -> anyhow::Result<()> {
-    let mut rows = Vec::new();
-    for (daemon, report) in collect_reports(&args.daemon, Topic::SlowReaders, &mut Default::default())? {
-        let Report::SlowReaders(clients) = report else { continue };
-        rows.extend(clients.into_iter().map(|client| ReaderRow { daemon: daemon.clone(), client }));
+fn run_cluster_clients(
+    RateReportArgs { report: args, interval, .. }: RateReportArgs,
+    key: SortKey,
+) -> anyhow::Result<()> {
+    let id = draw_measurement_id();
+    args.daemon.query_survey(Topic::BeginClientRates(id))?;
+    thread::sleep(interval);
+    let (mut rows, mut unmeasured_names) = (Vec::new(), Vec::new());
+    for (daemon, report) in collect_reports(&args.daemon, Topic::TopClients(id), &mut BTreeSet::new())? {
+        match report {
+            Report::TopClients(Some(clients)) => {
+                rows.extend(clients.into_iter().map(|rates| ClusterRow { daemon: daemon.clone(), rates }));
+            }
+            _ => unmeasured_names.push(daemon),
+        }
     }
-    rows.sort_by_key(|row| Reverse(row.client.queued_bytes));
+    if !unmeasured_names.is_empty() {
+        write_diagnostic(format!("ordercast: the report omits {}: not measured", join_names(&unmeasured_names)));
+    }
+    rows.sort_by(|left, right| key.compare_rows(&left.rates, &right.rates));
     if args.json {
         return write_json(&rows);
     }
-    let format_row = |ReaderRow { daemon, client }| {
-        let [name, process_id, .., unread_bytes, percentage] =
-            ClientRow { client, sends_per_second: 0.0, events_per_second: 0.0 }.format_cells();
-        format!("{}\t{name}\t{process_id}\t{unread_bytes}\t{percentage}", escape_text(&daemon))
-    };
-    let header = "DAEMON\tCLIENT\tPID\tUNREAD BYTES\tOF LIMIT".to_owned();
-    write_table([header].into_iter().chain(rows.into_iter().map(format_row)))
+    let format_row =
+        |row: &ClusterRow| format!("{}\t{}", escape_text(&row.daemon), format_cells(&row.rates).join("\t"));
+    write_table([format!("DAEMON\t{}", COLUMN_TITLES.join("\t"))].into_iter().chain(rows.iter().map(format_row)))
 }
 
-pub fn run_clients(args: RateReportArgs) -> anyhow::Result<()> {
+pub fn run_clients(ClientsArgs { rates: args, sort }: ClientsArgs) -> anyhow::Result<()> {
     if args.cluster {
-        return run_cluster_clients(&args.report);
+        return run_cluster_clients(args, sort.unwrap_or(SortKey::Rate));
     }
     let SamplePair { earlier, later, elapsed } = args.query_twice(SocketArgs::query_clients)?;
-    let rows = compute_rows(&earlier, &later, elapsed);
+    let rows = compute_rows(&earlier, &later, elapsed, sort.unwrap_or(SortKey::Unread));
     if args.report.json {
         return write_json(&rows);
     }
-    write_table([COLUMN_TITLES.join("\t")].into_iter().chain(rows.iter().map(|row| row.format_cells().join("\t"))))
+    write_table([COLUMN_TITLES.join("\t")].into_iter().chain(rows.iter().map(|row| format_cells(row).join("\t"))))
 }

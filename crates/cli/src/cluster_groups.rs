@@ -1,7 +1,6 @@
 //! `ordercast groups --cluster`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::Duration;
 
@@ -12,10 +11,10 @@ use serde::Serialize;
 use crate::escape::{escape_text, join_names};
 use crate::hosts::collect_reports;
 use crate::output::{write_diagnostic, write_json, write_table};
-use crate::socket::{ReportArgs, SocketArgs};
+use crate::socket::{ReportArgs, SocketArgs, draw_measurement_id};
 
 /// Of the groups that some daemon has received, and likewise of the others. All their names must fit one query.
-const MAX_GROUP_COUNT: usize = 20;
+pub const MAX_GROUP_COUNT: usize = 20;
 const ABBREVIATED_DAEMON_COUNT: usize = 4;
 
 #[derive(Default, Serialize)]
@@ -79,8 +78,13 @@ fn collect_rates(
     Ok(groups)
 }
 
-/// Returns the busiest groups that have reached a daemon, and the busiest that have not.
-fn select_groups(groups: BTreeMap<String, GroupRates>) -> Vec<GroupRow> {
+/// Returns the busiest groups that have reached a daemon, and the busiest that have not, or else all of `names`.
+fn select_groups(mut groups: BTreeMap<String, GroupRates>, names: &BTreeSet<String>) -> Vec<GroupRow> {
+    let mut max_row_count = MAX_GROUP_COUNT;
+    if !names.is_empty() {
+        groups = names.iter().map(|name| (name.clone(), groups.remove(name).unwrap_or_default())).collect();
+        max_row_count = names.len();
+    }
     let mut rows: [Vec<GroupRow>; 2] = Default::default();
     for (name, GroupRates { mut sent, max_received }) in groups {
         sent.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -91,7 +95,7 @@ fn select_groups(groups: BTreeMap<String, GroupRates>) -> Vec<GroupRow> {
         rows[usize::from(max_received.is_none())].push(row);
     }
     rows.iter_mut().for_each(|rows| sort_rows(rows));
-    rows.into_iter().flat_map(|rows| rows.into_iter().take(MAX_GROUP_COUNT)).collect()
+    rows.into_iter().flat_map(|rows| rows.into_iter().take(max_row_count)).collect()
 }
 
 fn sort_rows(rows: &mut [GroupRow]) {
@@ -122,17 +126,19 @@ fn abbreviate_names(names: &[String]) -> String {
     }
 }
 
-pub fn run_cluster_groups(args: &ReportArgs, interval: Duration) -> anyhow::Result<()> {
+pub fn run_cluster_groups(args: &ReportArgs, interval: Duration, names: &BTreeSet<String>) -> anyhow::Result<()> {
     ensure!(
         interval <= MAX_TRAFFIC_INTERVAL,
         "--interval {interval:?}: --cluster allows up to {MAX_TRAFFIC_INTERVAL:?}"
     );
-    let id = RandomState::new().hash_one(std::process::id());
+    let id = draw_measurement_id();
     args.daemon.query_survey(Topic::BeginTraffic { interval, id })?;
     thread::sleep(interval + 2 * TRAFFIC_MARGIN);
     let mut omitted_names = BTreeSet::new();
-    let mut rows = select_groups(collect_rates(&args.daemon, id, &mut omitted_names)?);
-    count_members(&args.daemon, &mut rows, &mut omitted_names)?;
+    let mut rows = select_groups(collect_rates(&args.daemon, id, &mut omitted_names)?, names);
+    for rows in rows.chunks_mut(2 * MAX_GROUP_COUNT) {
+        count_members(&args.daemon, rows, &mut omitted_names)?;
+    }
     sort_rows(&mut rows);
     if args.json {
         return write_json(&rows);

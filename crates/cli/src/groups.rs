@@ -1,12 +1,15 @@
 //! `ordercast groups`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use ordercast_daemon::admin::GroupStatus;
+use anyhow::bail;
+use ordercast::limits::MAX_GROUP_NAME_BYTES;
+use ordercast_daemon::admin::{GroupStatus, Report, Topic};
 use serde::Serialize;
 
-use crate::cluster_groups::run_cluster_groups;
+use crate::cluster_groups::{MAX_GROUP_COUNT, run_cluster_groups};
 use crate::escape::{escape_text, join_names};
+use crate::hosts::collect_reports;
 use crate::output::{write_json, write_table};
 use crate::socket::{RateReportArgs, SamplePair, SocketArgs, compute_rate};
 
@@ -17,8 +20,8 @@ const ABBREVIATED_MEMBER_COUNT: usize = 4;
 pub struct GroupsArgs {
     #[command(flatten)]
     rates: RateReportArgs,
-    /// List only these groups, with all their members
-    #[arg(value_name = "GROUP", conflicts_with = "cluster")]
+    /// List only these groups, wherever their members are
+    #[arg(value_name = "GROUP")]
     groups: Vec<String>,
 }
 
@@ -29,14 +32,45 @@ struct GroupRow {
     messages_per_second: f64,
 }
 
-pub fn run_groups(args: GroupsArgs) -> anyhow::Result<()> {
-    if args.rates.cluster {
-        return run_cluster_groups(&args.rates.report, args.rates.interval);
+/// Returns those of `names` that have a member on any daemon, or without `names` the groups with a local member.
+fn query_groups(
+    daemon: &SocketArgs,
+    names: &BTreeSet<String>,
+    omitted_names: &mut BTreeSet<String>,
+) -> anyhow::Result<Vec<GroupStatus>> {
+    let mut groups = daemon.query_groups()?;
+    groups.retain(|group| names.is_empty() || names.contains(&group.name));
+    let remote_names =
+        Vec::from_iter(names.iter().filter(|&name| groups.iter().all(|group| group.name != *name)).cloned());
+    let mut remote_groups = BTreeMap::new();
+    for names in remote_names.chunks(2 * MAX_GROUP_COUNT) {
+        for (_, report) in collect_reports(daemon, Topic::Groups(names.to_vec()), omitted_names)? {
+            let Report::Groups(parts) = report else { continue };
+            for GroupStatus { name, members, message_count, .. } in parts {
+                let empty_group =
+                    GroupStatus { name: name.clone(), members: Vec::new(), local_member_count: 0, message_count };
+                let group = remote_groups.entry(name).or_insert(empty_group);
+                group.members.extend(members);
+                group.message_count = group.message_count.max(message_count);
+            }
+        }
     }
-    let SamplePair { earlier, later, elapsed } = args.rates.query_twice(SocketArgs::query_groups)?;
+    groups.extend(remote_groups.into_values());
+    Ok(groups)
+}
+
+pub fn run_groups(args: GroupsArgs) -> anyhow::Result<()> {
+    let (names, mut omitted_names) = (BTreeSet::from_iter(args.groups), BTreeSet::new());
+    if let Some(name) = names.iter().find(|name| name.len() > MAX_GROUP_NAME_BYTES) {
+        bail!("a group name has {} bytes, expected at most {MAX_GROUP_NAME_BYTES}", name.len());
+    }
+    if args.rates.cluster {
+        return run_cluster_groups(&args.rates.report, args.rates.interval, &names);
+    }
+    let SamplePair { earlier, later, elapsed } =
+        args.rates.query_twice(|daemon| query_groups(daemon, &names, &mut omitted_names))?;
     let earlier_counts: HashMap<_, _> = earlier.into_iter().map(|group| (group.name, group.message_count)).collect();
     let mut rows: Vec<_> = (later.into_iter())
-        .filter(|group| args.groups.is_empty() || args.groups.contains(&group.name))
         .map(|group| {
             let earlier_count = earlier_counts.get(&group.name).copied().unwrap_or(0);
             GroupRow { messages_per_second: compute_rate(earlier_count, group.message_count, elapsed), group }
@@ -48,7 +82,7 @@ pub fn run_groups(args: GroupsArgs) -> anyhow::Result<()> {
     if args.rates.report.json {
         return write_json(&rows);
     }
-    let name_limit = if args.groups.is_empty() { ABBREVIATED_MEMBER_COUNT } else { usize::MAX };
+    let name_limit = if names.is_empty() { ABBREVIATED_MEMBER_COUNT } else { usize::MAX };
     let format_row = |GroupRow { group, messages_per_second }: &GroupRow| {
         format!(
             "{}\t{}\t{}\t{}\t{messages_per_second:.0}\t{}{}",

@@ -9,6 +9,7 @@ mod escape;
 mod groups;
 mod hosts;
 mod init_process;
+mod latency;
 mod lines;
 mod listen;
 mod output;
@@ -43,10 +44,12 @@ enum Command {
     Status(socket::ReportArgs),
     /// Ask every daemon for its state, build, keys and host list, and name those that do not answer
     Hosts(socket::ReportArgs),
+    /// Ask every daemon which stage and which host make messages slow now
+    Latency(socket::ReportArgs),
     /// List the groups that have a member on a daemon, busiest first
     Groups(groups::GroupsArgs),
-    /// List a daemon's clients, slowest reader first
-    Clients(socket::RateReportArgs),
+    /// List a daemon's clients, or the busiest of the cluster
+    Clients(clients::ClientsArgs),
     /// Show a live view of the ring
     Top(top::TopArgs),
     /// Wait until a daemon is active, its ring is complete and the cluster uses its host list, timeouts and protocol version
@@ -78,6 +81,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Listen(args) => listen::run_listen(args)?,
         Command::Status(args) => status::run_status(args)?,
         Command::Hosts(args) => hosts::run_hosts(args)?,
+        Command::Latency(args) => latency::run_latency(args)?,
         Command::Groups(args) => groups::run_groups(args)?,
         Command::Clients(args) => clients::run_clients(args)?,
         Command::Top(args) => top::run_top(args)?,

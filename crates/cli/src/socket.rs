@@ -1,5 +1,6 @@
 //! The arguments that select a daemon, and the requests that subcommands make on its client socket.
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use ordercast_daemon::admin::{
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SocketArgs {
     /// The daemon's client socket. ORDERCAST_SOCKET sets the default
     #[arg(long, value_name = "PATH", default_value_os_t = ordercast::get_default_socket_path())]
@@ -102,13 +103,21 @@ pub struct SamplePair<T> {
 }
 
 impl RateReportArgs {
-    pub fn query_twice<T>(&self, query: fn(&SocketArgs) -> anyhow::Result<T>) -> anyhow::Result<SamplePair<T>> {
+    pub fn query_twice<T>(
+        &self,
+        mut query: impl FnMut(&SocketArgs) -> anyhow::Result<T>,
+    ) -> anyhow::Result<SamplePair<T>> {
         let earlier = query(&self.report.daemon)?;
         let start_time = Instant::now();
         thread::sleep(self.interval);
         let later = query(&self.report.daemon)?;
         Ok(SamplePair { earlier, later, elapsed: start_time.elapsed() })
     }
+}
+
+/// Returns an id that distinguishes this command's measurement from concurrent ones.
+pub fn draw_measurement_id() -> u64 {
+    RandomState::new().hash_one(std::process::id())
 }
 
 /// Returns a counter's increase per second. A counter that decreased has restarted from zero.

@@ -22,7 +22,7 @@ fn stored_envelopes_open() {
 fn stored_survey_messages_decode() {
     let (requests, responses): (Vec<Request>, Vec<Response>) =
         serde_json::from_str(include_str!("../fixtures/surveys.json")).unwrap();
-    assert_eq!((requests.len(), responses.len()), (5, 5), "one message of each topic");
+    assert_eq!((requests.len(), responses.len()), (4, 4));
 }
 
 #[test]

@@ -1,20 +1,26 @@
-//! `ordercast top`: polls one daemon and reads the keyboard.
+//! `ordercast top`: polls one daemon, surveys the cluster and reads the keyboard.
 
 mod view;
 
 use std::collections::VecDeque;
 use std::io::{self, IsTerminal};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use ordercast_daemon::admin::{ClientStatus, Metrics, StatusReport};
+use ordercast_daemon::admin::{ClientStatus, Metrics, StatusReport, Topic};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 
+use crate::escape::escape_message;
+use crate::latency::LatencyReport;
 use crate::socket::{SocketArgs, compute_rate};
 
 /// Length of the history graph, which exceeds the width of a terminal.
 const HISTORY_LENGTH: usize = 1024;
+/// A survey costs every daemon a query, and covers the last 5 to 10 s.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct TopArgs {
@@ -48,11 +54,19 @@ struct Dashboard {
     event_rates: VecDeque<u64>,
     /// Why `latest` is out of date.
     query_error: Option<String>,
+    /// The cluster's rate and latency.
+    cluster_totals: String,
 }
 
 impl Dashboard {
     fn new(sample: Sample) -> Self {
-        Self { earlier: sample.clone(), latest: sample, event_rates: VecDeque::new(), query_error: None }
+        Self {
+            earlier: sample.clone(),
+            latest: sample,
+            event_rates: VecDeque::new(),
+            query_error: None,
+            cluster_totals: "-".to_owned(),
+        }
     }
 
     fn add_sample(&mut self, sample: Sample) {
@@ -83,9 +97,28 @@ pub fn run_top(args: TopArgs) -> anyhow::Result<()> {
     result
 }
 
+/// A survey waits for unreachable daemons, so a thread runs it.
+fn start_surveys(daemon: SocketArgs) -> Receiver<String> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let query_totals = move || match daemon.query_survey(Topic::Activity { has_data_path: false }) {
+        Ok(entries) => LatencyReport::new(entries).format_totals(),
+        Err(error) => escape_message(&format!("unknown: {error:#}")).to_string(),
+    };
+    thread::spawn(move || {
+        while sender.send(query_totals()).is_ok() {
+            thread::sleep(SURVEY_INTERVAL);
+        }
+    });
+    receiver
+}
+
 fn update_until_quit(args: &TopArgs, mut dashboard: Dashboard, terminal: &mut DefaultTerminal) -> anyhow::Result<()> {
     let mut query_time = Instant::now();
+    let cluster_totals = start_surveys(args.daemon.clone());
     loop {
+        if let Some(totals) = cluster_totals.try_iter().last() {
+            dashboard.cluster_totals = totals;
+        }
         terminal.draw(|frame| view::draw_dashboard(frame, &dashboard))?;
         if !event::poll(args.interval.saturating_sub(query_time.elapsed()))? {
             match Sample::query_daemon(&args.daemon) {

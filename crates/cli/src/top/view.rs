@@ -13,7 +13,8 @@ use crate::escape::{escape_message, escape_text};
 use crate::{clients, status};
 
 pub(super) fn draw_dashboard(frame: &mut Frame, dashboard: &Dashboard) {
-    let fields = status::list_fields(&dashboard.latest.report);
+    let mut fields = status::list_fields(&dashboard.latest.report);
+    fields.push(("all daemons", dashboard.cluster_totals.clone()));
     let ring_height = if frame.area().height < 30 { 3 } else { 5 };
     let heights = [Length(fields.len() as u16), Length(ring_height), Length(8), Fill(1), Fill(1), Length(1)];
     let [summary, ring, activity, clients, events, footer] = Layout::vertical(heights).areas(frame.area());
@@ -94,9 +95,14 @@ fn build_graph(dashboard: &Dashboard) -> impl Widget {
 }
 
 fn build_clients(dashboard: &Dashboard) -> impl Widget {
-    let rows = clients::compute_rows(&dashboard.earlier.clients, &dashboard.latest.clients, dashboard.get_elapsed());
+    let rows = clients::compute_rows(
+        &dashboard.earlier.clients,
+        &dashboard.latest.clients,
+        dashboard.get_elapsed(),
+        clients::SortKey::Unread,
+    );
     let widths = [Fill(1), Length(7), Length(13), Length(7), Length(7), Length(8), Length(12), Length(8)];
-    Table::new(rows.iter().map(|row| Row::new(row.format_cells())), widths)
+    Table::new(rows.iter().map(|row| Row::new(clients::format_cells(row))), widths)
         .header(Row::new(clients::COLUMN_TITLES).dim())
         .block(build_section("Slowest readers"))
 }

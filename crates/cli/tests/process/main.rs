@@ -1,9 +1,11 @@
 //! Runs the `ordercast` binary as its users do, with real daemons on loopback.
 
 mod access_rules;
+mod alerts;
 mod bad_input;
 mod bench;
 mod clocks;
+mod cluster_reports;
 mod commands;
 mod configuration;
 mod containers;

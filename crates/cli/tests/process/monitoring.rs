@@ -110,6 +110,7 @@ fn top_follows_the_ring_and_quits_on_q() {
     let wait_for_screen = |text: &str| wait_until(text, || parser.lock().unwrap().screen().contents().contains(text));
 
     ["Ring of 3", "3 active, 3 configured", "token rotation", r"c\u{1b}[2J"].into_iter().for_each(wait_for_screen);
+    wait_for_screen("0 sends/s, p50");
     cluster.stop_daemon(2);
     ["Ring of 2", "removal of daemon-3 (graceful_stop)"].into_iter().for_each(wait_for_screen);
     cluster.send_signal(0, Signal::SIGKILL).unwrap();

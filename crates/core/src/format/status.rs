@@ -236,6 +236,8 @@ pub struct Counters {
     pub reformation_count: u64,
     /// Suspensions in the cluster that this daemon has seen.
     pub suspension_count: u64,
+    /// Requests of local clients that were unconfirmed when this daemon left its generation.
+    pub discarded_request_count: u64,
     /// Joins of local clients that `max_group_table_bytes` has refused.
     pub group_table_refusal_count: u64,
     /// Current size of the cluster's group table, if this daemon holds it.

@@ -626,6 +626,7 @@ impl Node {
 
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
+            discarded_request_count: self.lifecycle.clients.discarded_request_count as u64,
             group_table_bytes: member.map_or(0, |member| member.upstream.replicated.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
             retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
@@ -698,6 +699,11 @@ impl Node {
     /// Returns `None` if the measurement `id` has not begun here, or has been discarded.
     pub fn get_group_traffic(&mut self, now: Time, id: u64, page_index: usize) -> Option<GroupTraffic> {
         self.lifecycle.clients.traffic.as_mut()?.build_report(now, id, page_index)
+    }
+
+    /// Returns `None` unless `group` has a member on this daemon.
+    pub fn describe_group(&self, group: &str) -> Option<GroupStatus> {
+        self.lifecycle.get_participant()?.delivery.groups.describe_group(group.as_bytes())
     }
 
     pub fn count_local_members(&self, group: &str) -> usize {

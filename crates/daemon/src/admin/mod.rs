@@ -2,6 +2,7 @@
 
 mod survey;
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -19,6 +20,7 @@ pub use self::survey::{
 };
 pub use crate::build_info::{BuildInfo, get_build_info};
 pub use crate::clients::{ClientCounters, ClientStatus};
+pub use crate::monitoring::{Activity, ClientBaseline, ClientRates};
 
 /// Sends one query to the daemon at `socket_path`, and waits for its reply.
 ///
@@ -176,6 +178,15 @@ pub struct Metrics {
     pub token_hold: DurationHistogram,
     /// Time from reading a local client's message until it, or its position, has returned to this daemon.
     pub delivery_latency: DurationHistogram,
+    /// How late the event loop has run, for each iteration that was over 10 ms late.
+    #[serde(default)]
+    pub loop_stalls: DurationHistogram,
+    /// The most by which a pause or a suspension has delayed the events of local clients, in each half second.
+    #[serde(default)]
+    pub stream_lag: DurationHistogram,
+    /// The removals of any daemon that this one has seen, by reason.
+    #[serde(default)]
+    pub removal_counts: BTreeMap<String, u64>,
     #[serde(default)]
     pub data_path: metrics::PathTotals,
     pub key_fingerprints: Vec<String>,

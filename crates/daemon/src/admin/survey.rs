@@ -8,7 +8,7 @@ use std::time::Duration;
 use ordercast_core::{CpuMetrics, DynamicSettings};
 use serde::{Deserialize, Serialize};
 
-use super::{BuildInfo, ClientStatus, GroupTraffic, Role, State};
+use super::{Activity, BuildInfo, ClientRates, GroupStatus, GroupTraffic, Role, State};
 
 /// Deliveries are counted for this long before and after the sends, so that no counted send arrives unobserved.
 pub const TRAFFIC_MARGIN: Duration = Duration::from_millis(300);
@@ -18,7 +18,16 @@ pub const MAX_TRAFFIC_INTERVAL: Duration = Duration::from_secs(60);
 #[serde(rename_all = "snake_case")]
 pub enum Topic {
     Summary,
-    SlowReaders,
+    /// Of the last 5 to 10 s.
+    Activity {
+        has_data_path: bool,
+    },
+    /// Starts the measurement with this id.
+    BeginClientRates(u64),
+    /// The busiest clients and the slowest readers of that measurement.
+    TopClients(u64),
+    /// Those of these groups that have a local member, with only their local members.
+    Groups(Vec<String>),
     /// Starts to count messages by group. Sends are counted from [`TRAFFIC_MARGIN`] later, for `interval`.
     BeginTraffic {
         interval: Duration,
@@ -44,8 +53,11 @@ pub enum Topic {
 #[serde(rename_all = "snake_case")]
 pub enum Report {
     Summary(Box<DaemonSummary>),
-    /// The clients with the most unread bytes, if they have any.
-    SlowReaders(Vec<ClientStatus>),
+    Activity(Box<Activity>),
+    BeginClientRates,
+    /// `None` if the daemon has missed the start of the measurement, or has discarded it.
+    TopClients(Option<Vec<ClientRates>>),
+    Groups(Vec<GroupStatus>),
     BeginTraffic,
     Traffic(GroupTraffic),
     /// The daemon has missed the start of the measurement, or has discarded it.

@@ -106,6 +106,7 @@ impl Clients {
 
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
+        self.record_disconnect(key, reason);
         if self.undrained_sessions.remove(&key) {
             // No request after an invalid frame counts as accepted.
             _ = self.discard_requests(key);

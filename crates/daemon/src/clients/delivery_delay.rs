@@ -23,6 +23,8 @@ pub struct DeliveryDelay {
     updated_at: Time,
     /// The stream has delivered the events that were ordered before this time.
     current_at: Time,
+    /// The highest age of `current_at` since [`Clients::take_max_lag`].
+    max_lag: Duration,
     /// By daemon name, the delays that have not ended.
     origin_delays: HashMap<String, Duration>,
     max_origin_delay: Duration,
@@ -37,6 +39,7 @@ impl DeliveryDelay {
             clock: DeliveryClock::default(),
             updated_at: now,
             current_at: now,
+            max_lag: Duration::ZERO,
             origin_delays: HashMap::new(),
             max_origin_delay: Duration::ZERO,
             stream_delay_end: now,
@@ -52,6 +55,7 @@ impl DeliveryDelay {
 
     fn update_delay(&mut self) {
         let now = self.updated_at;
+        self.max_lag = self.max_lag.max(now - self.current_at);
         self.stream_delay_end = self.stream_delay_end.max(now + (now - self.current_at));
         self.origin_delay_end = self.origin_delay_end.max(now + self.max_origin_delay);
         self.clock.delay = (self.stream_delay_end - now) + (self.origin_delay_end - now) + (self.view_delay_end - now);
@@ -80,6 +84,10 @@ impl Clients {
         };
         delay.update_delay();
         pause
+    }
+
+    pub fn take_max_lag(&mut self) -> Duration {
+        std::mem::take(&mut self.delivery_delay.max_lag)
     }
 
     /// Implements `Output::report_stream_lag`.

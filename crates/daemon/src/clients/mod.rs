@@ -13,6 +13,7 @@ mod deferred;
 mod delivery;
 mod delivery_delay;
 mod denials;
+mod disconnects;
 mod handshake;
 mod input;
 mod listener;
@@ -45,7 +46,8 @@ use slab::Slab;
 use access::AccessPolicy;
 pub use access::AccessRule;
 use connection::{Connection, Phase};
-use delivery_delay::{DeliveryDelay, MAX_ITERATION_DELAY};
+use delivery_delay::DeliveryDelay;
+pub use delivery_delay::MAX_ITERATION_DELAY;
 pub use handshake::{PREDECESSOR_FAULT, Query};
 use input::Input;
 use listener::Listener;
@@ -117,6 +119,7 @@ pub struct Clients {
     /// A private copy of the shared-memory request that is being submitted.
     request_frame: Vec<u8>,
     counters: ClientCounters,
+    unlogged_names: disconnects::UnloggedNames,
     /// The time of the last call that had one.
     now: Time,
     next_heartbeat_at: Time,
@@ -158,6 +161,7 @@ impl Clients {
             blocked_at: None,
             request_frame: Vec::new(),
             counters: ClientCounters::default(),
+            unlogged_names: Default::default(),
             now,
             next_heartbeat_at: now,
             sweep_key: 0,

@@ -1,5 +1,7 @@
 //! What the daemon reports about its clients.
 
+use std::collections::BTreeMap;
+
 use nix::sys::socket::{getsockopt, sockopt};
 use ordercast_wire::handshake::Transport;
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,9 @@ pub struct ClientCounters {
     pub protocol_violation_count: u64,
     pub rejected_connection_count: u64,
     pub accept_error_count: u64,
+    /// Connections that ended because of the daemon's state, by their notice's reason.
+    #[serde(default)]
+    pub disconnect_counts: BTreeMap<String, u64>,
 }
 
 impl Clients {

@@ -1,6 +1,5 @@
 //! Runs this daemon's surveys, and answers those of other daemons.
 
-use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ use crate::admin::{
 use crate::clock::{draw_unique_value, read_clock};
 use crate::survey::{Request, Response, Round, Surveys};
 
-const MAX_SLOW_READER_COUNT: usize = 10;
 const NON_VOTER_SOURCE_COUNT: usize = 3;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -84,12 +82,23 @@ impl EventLoop {
     fn build_response(&mut self, now: Time, Request { id, addressee, topic, needs_non_voters }: Request) -> Response {
         let report = match topic {
             Topic::Summary => Report::Summary(Box::new(self.build_summary())),
-            Topic::SlowReaders => {
-                let mut clients = self.clients.list_clients();
-                clients.retain(|client| client.queued_bytes > 0);
-                clients.sort_unstable_by_key(|client| Reverse(client.queued_bytes));
-                clients.truncate(MAX_SLOW_READER_COUNT);
-                Report::SlowReaders(clients)
+            Topic::Activity { has_data_path } => {
+                let (uptime, sent_count) = (now - self.started_at, self.clients.get_sent_count());
+                Report::Activity(Box::new(self.history.summarize_activity(uptime, sent_count, has_data_path)))
+            }
+            Topic::BeginClientRates(id) => {
+                self.history.client_measurements.begin_measurement(id, now, &self.clients.list_clients());
+                Report::BeginClientRates
+            }
+            Topic::TopClients(id) => {
+                let clients = self.clients.list_clients();
+                Report::TopClients(self.history.client_measurements.select_top_clients(id, now, clients))
+            }
+            Topic::Groups(names) => {
+                let mut groups = Vec::from_iter(names.iter().filter_map(|name| self.node.describe_group(name)));
+                let suffix = format!("@{}", self.config.node.name);
+                groups.iter_mut().for_each(|group| group.members.retain(|member| member.ends_with(&suffix)));
+                Report::Groups(groups)
             }
             Topic::BeginTraffic { interval, id } => {
                 let start = now + TRAFFIC_MARGIN;

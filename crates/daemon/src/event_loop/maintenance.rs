@@ -28,7 +28,9 @@ impl EventLoop {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
         self.refresh_addresses(now);
         self.maintenance.cpu_sampler.poll_sample(now, &mut self.node);
-        self.history.path.update_snapshots(now - self.started_at);
+        self.history.stream_lag.record_sample(self.clients.take_max_lag());
+        self.history.update_snapshots(now - self.started_at, self.clients.get_sent_count());
+        self.clients.log_disconnects();
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         // After a fault, another daemon may own the socket's path and the files next to it.

@@ -40,7 +40,7 @@ use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use self::token_file::TokenFile;
 use crate::admin::{VariantName, get_build_info};
-use crate::clients::Clients;
+use crate::clients::{Clients, MAX_ITERATION_DELAY};
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
 use crate::monitoring::History;
@@ -181,6 +181,7 @@ impl EventLoop {
             self.run_iteration().context("the event loop cannot wait for input")?;
             self.presence_file.store_presence(self.node.get_presence())?;
         }
+        self.clients.log_disconnects();
         self.token_file.restore_file();
         if let Some(cause) = self.restart_cause {
             anyhow::bail!("the daemon must start again: {cause}");
@@ -226,6 +227,7 @@ impl EventLoop {
         let pause = self.clients.update_delivery_delay(now, deadline, self.node.get_state());
         if !pause.is_zero() {
             self.node.record_send_delay(now, pause);
+            self.history.loop_stalls.record_sample(pause + MAX_ITERATION_DELAY);
         }
         if has_requests || deferral.requests_until > wait_start {
             self.node.set_time(now);

@@ -135,6 +135,9 @@ impl EventLoop {
             token_rotation: self.history.token_rotation.get_histogram(),
             token_hold: self.history.token_hold.get_histogram(),
             delivery_latency: self.history.delivery_latency.get_histogram(),
+            loop_stalls: self.history.loop_stalls.get_histogram(),
+            stream_lag: self.history.stream_lag.get_histogram(),
+            removal_counts: self.history.removal_counts.clone(),
             data_path: self.history.path.recorder.get_totals(read_clock() - self.started_at),
             key_fingerprints: self.config.list_key_fingerprints(),
         }

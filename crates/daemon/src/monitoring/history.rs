@@ -1,13 +1,15 @@
 //! The protocol's recent events and timings.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use ordercast_core::Time;
 use ordercast_core::metrics::DurationRecorder;
 use ordercast_core::status::{DemotionReason, Event, Refusal};
 use tracing::{error, info, warn};
 
-use super::path::PathMonitor;
+use super::activity::{Activity, ClientMeasurements};
+use super::path::{PathMonitor, SNAPSHOT_INTERVAL};
 use crate::admin::{RecentEvent, VariantName};
 
 const MAX_RECENT_EVENT_COUNT: usize = 128;
@@ -17,6 +19,12 @@ pub struct History {
     pub token_rotation: DurationRecorder,
     pub token_hold: DurationRecorder,
     pub delivery_latency: DurationRecorder,
+    pub loop_stalls: DurationRecorder,
+    pub stream_lag: DurationRecorder,
+    pub removal_counts: BTreeMap<String, u64>,
+    pub client_measurements: ClientMeasurements,
+    /// The older one first.
+    activity_snapshots: [Activity; 2],
     pub path: PathMonitor,
     /// Client requests that have been ordered.
     pub confirmation_count: u64,
@@ -29,7 +37,8 @@ impl History {
     /// Logs the event, and keeps it for `status`.
     pub fn record_event(&mut self, now: Time, event: Event) {
         log_event(&event);
-        if let Event::Removal { daemon, .. } = &event {
+        if let Event::Removal { daemon, reason } = &event {
+            *self.removal_counts.entry(VariantName(reason).to_string()).or_default() += 1;
             self.removed_names.insert(daemon.clone());
         }
         // One change of `hosts` can demote dozens of followers, which must not displace the events of faults.
@@ -46,6 +55,34 @@ impl History {
             self.recent_events.pop_front();
         }
         self.recent_events.push_back((now, event));
+    }
+
+    fn build_activity(&self, uptime: Duration, sent_count: u64) -> Activity {
+        Activity {
+            duration_ms: uptime.as_millis() as u64,
+            sent_count,
+            delivery_latency: self.delivery_latency.get_histogram(),
+            loop_stalls: self.loop_stalls.get_histogram(),
+            stream_lag: self.stream_lag.get_histogram(),
+            data_path: Default::default(),
+        }
+    }
+
+    pub fn update_snapshots(&mut self, uptime: Duration, sent_count: u64) {
+        self.path.update_snapshots(uptime);
+        if uptime >= Duration::from_millis(self.activity_snapshots[1].duration_ms) + SNAPSHOT_INTERVAL {
+            self.activity_snapshots.swap(0, 1);
+            self.activity_snapshots[1] = self.build_activity(uptime, sent_count);
+        }
+    }
+
+    pub fn summarize_activity(&self, uptime: Duration, sent_count: u64, has_data_path: bool) -> Activity {
+        let mut activity = self.build_activity(uptime, sent_count);
+        activity.subtract_totals(&self.activity_snapshots[0]);
+        if has_data_path {
+            activity.data_path = self.path.summarize_recent_past(uptime);
+        }
+        activity
     }
 
     pub fn list_recent_events(&self, now: Time) -> Vec<RecentEvent> {
@@ -67,9 +104,11 @@ fn log_event(event: &Event) {
         }
         Event::Resumption { daemon } => info!(daemon, "daemon resumed"),
         Event::Removal { daemon, reason } => info!(daemon, reason = %VariantName(reason), "daemon removed"),
-        Event::Admission { generation } => info!(generation, "admitted to the cluster"),
+        Event::Admission { generation } => {
+            info!(generation = %format_args!("{generation:016x}"), "admitted to the cluster")
+        }
         Event::GenerationAbandoned { generation, was_removed } => {
-            warn!(generation, was_removed, "left the generation, and searching for the cluster");
+            warn!(generation = %format_args!("{generation:016x}"), was_removed, "left the generation, and searching for the cluster");
         }
         Event::StateRollback => {
             warn!(

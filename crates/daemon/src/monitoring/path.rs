@@ -8,7 +8,7 @@ use ordercast_core::metrics::{PathRecorder, PathSummary, PathTotals, Stage};
 use crate::clock::read_clock;
 
 /// The summary covers one to two of these.
-const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(5);
+pub const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(5);
 /// The least time between two samples of [`Stage::ToClient`], each of which reads the clock.
 const CLIENT_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 

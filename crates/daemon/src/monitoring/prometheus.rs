@@ -1,5 +1,6 @@
 //! The text of `/metrics`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use prometheus_client::collector::Collector;
@@ -89,6 +90,7 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("shaper_drops", network.shaper_drop_count, "Datagrams that the test shaper dropped."),
         ("accepted_sends", clients.sent_count, "Messages accepted from local clients."),
         ("refused_sends", clients.refused_count, "Sends refused at a buffer limit."),
+        ("discarded_requests", protocol.discarded_request_count, "Sends, joins and leaves that were unconfirmed when this daemon left the cluster."),
         ("group_table_refusals", protocol.group_table_refusal_count, "Joins refused at max_group_table_bytes."),
         ("denied_joins", clients.denied_join_count, "Joins that the access rules did not allow."),
         ("denied_sends", clients.denied_send_count, "Sends that the access rules did not allow."),
@@ -133,11 +135,35 @@ impl Collector for Metrics {
                 &self.delivery_latency,
                 "Time from reading a local client's message until its delivery to this daemon.",
             ),
+            ("loop_stall_seconds", &self.loop_stalls, "How late the event loop has run, if by more than 10 ms."),
+            ("stream_lag_seconds", &self.stream_lag, "The most by which events were late here, in each half second."),
         ] {
             encode_histogram(encoder.encode_descriptor(name, help, None, MetricType::Histogram)?, histogram)?;
         }
+        encode_reason_counters(&mut encoder, self)?;
         encode_data_path(&mut encoder, &self.data_path)
     }
+}
+
+/// Every reason has a series from the start, because `increase` does not count the first value of a new series.
+#[rustfmt::skip]
+fn encode_reason_counters(encoder: &mut DescriptorEncoder<'_>, Metrics { clients, removal_counts, .. }: &Metrics) -> fmt::Result {
+    let disconnects = [
+        ("slow_reader", clients.slow_reader_count), ("protocol_violation", clients.protocol_violation_count),
+        ("daemon_stopped", 0), ("daemon_removed", 0), ("no_quorum", 0),
+    ];
+    let removals = ["graceful_stop", "restart", "removal_timeout", "retention_limit", "diverged", "upstream_diverged", "payload_lost"];
+    for (name, mut totals, counts, help) in [
+        ("client_disconnects", BTreeMap::from(disconnects), &clients.disconnect_counts, "Clients that this daemon has disconnected."),
+        ("removals", removals.map(|reason| (reason, 0)).into(), removal_counts, "Removals of any daemon from the cluster."),
+    ] {
+        counts.iter().for_each(|(reason, count)| *totals.entry(reason).or_default() += count);
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for (reason, count) in totals {
+            family.encode_family(&[("reason", reason)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_data_path(encoder: &mut DescriptorEncoder<'_>, totals: &PathTotals) -> fmt::Result {

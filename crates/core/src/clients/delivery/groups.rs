@@ -303,22 +303,20 @@ impl Groups {
 
     pub fn describe_next_group(&self, cursor: &mut GroupCursor) -> Option<GroupStatus> {
         loop {
-            let name = self.groups.advance_cursor(cursor)?;
-            if let Some(group) = self.groups.find_group(&name).filter(|group| !group.recipients.is_empty()) {
-                return Some(GroupStatus {
-                    name: String::from_utf8_lossy(&name).into(),
-                    members: group
-                        .membership
-                        .members
-                        .get_members()
-                        .flatten()
-                        .map(|member| member.name.into())
-                        .collect(),
-                    local_member_count: group.recipients.len(),
-                    message_count: group.message_count,
-                });
+            if let Some(group) = self.describe_group(&self.groups.advance_cursor(cursor)?) {
+                return Some(group);
             }
         }
+    }
+
+    pub fn describe_group(&self, name: &[u8]) -> Option<GroupStatus> {
+        let group = self.groups.find_group(name).filter(|group| !group.recipients.is_empty())?;
+        Some(GroupStatus {
+            name: String::from_utf8_lossy(name).into(),
+            members: group.membership.members.get_members().flatten().map(|member| member.name.into()).collect(),
+            local_member_count: group.recipients.len(),
+            message_count: group.message_count,
+        })
     }
 }
 
