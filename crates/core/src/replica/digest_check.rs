@@ -75,7 +75,10 @@ impl Upstream {
             return false;
         }
         for stream in self.streams.as_slice().iter().filter(|stream| !stream.is_local) {
-            context.send_control(stream.channel.peer, &Control::Removed { incarnation: stream.channel.incarnation });
+            context.send_control(
+                stream.channel.peer,
+                &Control::Removed { incarnation: stream.channel.incarnation, has_ring_rotated: false },
+            );
         }
         context.output.report_event(Event::StateDivergence);
         true

@@ -411,7 +411,7 @@ impl Member {
                     self.planner.demotions.reset_common_backoffs(context.now, daemon_count);
                 }
                 Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
-                    context.send_control(address, &Control::Removed { incarnation });
+                    context.send_control(address, &Control::Removed { incarnation, has_ring_rotated: false });
                 }
                 Change::RingChanged => self.batcher = StateChangeBatcher::default(),
                 _ => {}

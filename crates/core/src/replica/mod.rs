@@ -449,9 +449,14 @@ impl Replica {
         if self.get_member().is_some_and(|member| member.ring.config.epoch < epoch) {
             let stage = std::mem::take(&mut self.stage);
             self.stage = self.end_stage(context, stage);
-            if let Stage::Retired { succession, .. } = &mut self.stage {
-                *succession = None;
-            }
+            self.end_succession();
+        }
+    }
+
+    /// Notes that a later ring works.
+    pub fn end_succession(&mut self) {
+        if let Stage::Retired { succession, .. } = &mut self.stage {
+            *succession = None;
         }
     }
 

@@ -38,6 +38,7 @@ impl Replica {
     pub fn handle_reattach(&mut self, context: &mut Context, request: ReattachRequest, is_preferred: bool) {
         let ReattachRequest { incarnation, address, position, is_transferring, .. } = request;
         let is_working = self.is_working(context);
+        let has_ring_rotated = self.get_member().is_some_and(|member| member.circulation.summary.is_some());
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return };
         let sequencer = &upstream.replicated.sequencer;
         match sequencer.find_slot(incarnation) {
@@ -63,7 +64,7 @@ impl Replica {
             }
             // A replica that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {
-                context.send_control(address, &Control::Removed { incarnation })
+                context.send_control(address, &Control::Removed { incarnation, has_ring_rotated })
             }
             None => {}
         }

@@ -250,7 +250,7 @@ impl Upstream {
                 self.exchange.cancel_stream_fetches();
             }
             Change::Removed { slot, incarnation, address } if self.streams.remove_stream(slot) => {
-                context.send_control(address, &Control::Removed { incarnation });
+                context.send_control(address, &Control::Removed { incarnation, has_ring_rotated: false });
             }
             Change::ReplicasChanged => {
                 self.feeds.update_followers(context.now, sequencer, self.incarnation);

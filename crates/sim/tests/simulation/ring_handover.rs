@@ -98,6 +98,20 @@ fn stopping_member_repeats_the_decision_until_its_successor_has_it() {
     assert_generation_survives(loaded, &member);
 }
 
+/// Bug 2190. The members that it asks for a rotation can have exited, so it must learn of one from another member.
+#[test]
+fn stopping_member_exits_although_no_known_member_reports_a_rotation() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(3, 1));
+    let member = loaded.ring.clone();
+    loaded.simulation.cluster.inject_fault(Fault::Stop(member.clone()));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("Decided"), SECOND).expect("the ring reforms");
+    // This kind includes the replies.
+    let rule = LinkRule::impair_inbound(&member, Filter::Kind("Progress"), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    wait_for_exits(&mut loaded.simulation, &member, 3 * SECOND);
+    assert_generation_survives(loaded, &member);
+}
+
 /// Bug 1142. The successor waits for 5 suspicion timeouts, however short `removal_timeout` is.
 #[test]
 fn stopping_member_repeats_the_decision_beyond_a_short_removal_timeout() {

@@ -164,6 +164,8 @@ pub(crate) enum Control {
     /// The receiver's incarnation is no longer in the generation.
     Removed {
         incarnation: u64,
+        /// Whether the sender is a member of a ring that has completed a rotation, and so needs no former member.
+        has_ring_rotated: bool,
     },
     /// A message within one ring epoch, from the member at `sender_index`.
     Ring {

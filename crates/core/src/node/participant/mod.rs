@@ -336,7 +336,12 @@ impl Participant {
                     u64::from(member.upstream.feeds.handle_shortcut(shortcut).is_err())
             }
             (Control::CpuReport { incarnation, metrics }, _) => self.handle_cpu_report(incarnation, metrics),
-            (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
+            (Control::Removed { incarnation, has_ring_rotated }, _) if incarnation == self.identity.incarnation => {
+                self.is_removed = true;
+                if has_ring_rotated {
+                    self.replica.end_succession();
+                }
+            }
             (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {
                 self.confirmed_at = context.now
             }
