@@ -12,12 +12,15 @@ use crate::transport::context::Context;
 const UNIT_NS: u64 = 16_384;
 /// The shortest round trip follows longer samples by this fraction, because routes change and clocks drift.
 const MIN_DECAY_DIVISOR: u32 = 1024;
+/// The pacer gets one sample in this time, so that a faulty path does not outweigh the others by its many repairs.
+const REPORT_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct EchoTimer {
     /// The peer's last timestamp, and this daemon's at its arrival.
     received: Option<(u16, u16)>,
     min_round_trip: Option<Duration>,
+    report_at: Time,
 }
 
 fn get_timestamp(Time(time_ns): Time) -> u16 {
@@ -34,7 +37,7 @@ impl EchoTimer {
         (timestamp, self.received.map_or(0, advance))
     }
 
-    /// Passes the sample of a batch's first datagram to the pacer.
+    /// Takes a sample from a batch's first datagram.
     #[inline]
     pub fn handle_header(&mut self, context: &mut Context, header: &ChannelHeader) {
         if self.received.is_some_and(|(peer_timestamp, _)| peer_timestamp == header.timestamp.get()) {
@@ -51,6 +54,9 @@ impl EchoTimer {
         let min_round_trip = self.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
         let queueing_delay = round_trip - min_round_trip;
         self.min_round_trip = Some(min_round_trip + queueing_delay / MIN_DECAY_DIVISOR);
-        context.batch_pacer.record_queueing_delay(queueing_delay);
+        if context.now >= self.report_at {
+            self.report_at = context.now + REPORT_INTERVAL;
+            context.batch_pacer.record_queueing_delay(queueing_delay);
+        }
     }
 }
