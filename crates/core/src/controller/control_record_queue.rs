@@ -141,6 +141,7 @@ impl ControlRecordQueue {
         self.round_urgency.position.is_none()
             && sequencer.safe.get_urgent_positions().is_none()
             && sequencer.suspended_daemons.is_empty()
+            && sequencer.acked_floor >= sequencer.change_position
     }
 
     /// Repeats each query until the log has its reply.

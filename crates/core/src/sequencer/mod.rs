@@ -128,6 +128,8 @@ pub(crate) struct Sequencer {
     position_sums: Vec<u64>,
     /// The lowest position that an active daemon has acknowledged.
     pub acked_floor: u64,
+    /// That of the last cluster item that no ordinary request causes. Its acknowledgements can complete a change.
+    pub change_position: u64,
     /// The number of the last attachment or feed.
     pub attachment_count: u64,
     pub replicas: Replicas,
@@ -187,6 +189,7 @@ impl Sequencer {
             acked_positions: Vec::new(),
             position_sums: Vec::new(),
             acked_floor: position,
+            change_position: position,
             attachment_count: 0,
             replicas: Replicas::default(),
             is_topology_stale: false,
@@ -397,5 +400,8 @@ impl Sequencer {
         let mut body = Vec::new();
         append_versioned(&mut body, self.get_settings().protocol_version, &item);
         self.emit_item(CLUSTER_ITEM, &[], body.into(), destinations);
+        if !matches!(item, ClusterItem::RoundStart | ClusterItem::RoundEnd(_) | ClusterItem::Acknowledged(_)) {
+            self.change_position = self.position;
+        }
     }
 }

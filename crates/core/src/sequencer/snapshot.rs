@@ -38,6 +38,7 @@ struct SequencerFormat {
     acked_positions: Vec<u64>,
     position_sums: Vec<u64>,
     acked_floor: u64,
+    change_position: u64,
     attachment_count: u64,
     replicas: Replicas,
     #[serde(skip)]
