@@ -69,6 +69,10 @@ impl Sequencer {
             let payload = PayloadRef { id, byte_count, holders: holders.clone() };
             self.safe.defer_descriptor(origin, connection_id, payload, Bytes::copy_from_slice(names));
         } else {
+            debug_assert!(
+                destinations.iterate_slots().eq(self.route_message(Route::from_names(0, names)).iterate_slots()),
+                "a message's destinations are not those of its groups at its position"
+            );
             self.order_payload((origin, connection_id), (id, byte_count), holders, destinations);
         }
     }

@@ -148,6 +148,10 @@ impl Groups {
         self.select_recipients(clients, route, &mut selected);
         selected.iter().for_each(|&client| output.deliver_frame(client, frame));
         if confirms_request && clients.is_local(route.sender_id) {
+            debug_assert!(
+                clients.can_confirm_message(route.sender_id, route.is_safe),
+                "a message confirms another request"
+            );
             clients.confirm_request(output, route.sender_id);
         }
         Ok(selected.len())

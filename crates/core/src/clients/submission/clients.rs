@@ -503,6 +503,16 @@ impl Clients {
         }
     }
 
+    /// Whether the connection's oldest unordered request, if it has one, is a message with that service.
+    pub fn can_confirm_message(&self, connection_id: u64, is_safe: bool) -> bool {
+        let oldest = self.connections.get(&connection_id).and_then(|connection| connection.submitted.front());
+        oldest.is_none_or(|(_, request)| match request.record_type {
+            RecordType::Message => request.is_safe == is_safe,
+            RecordType::Claim => is_safe,
+            _ => false,
+        })
+    }
+
     /// Notes that the connection's oldest unordered request has a position.
     pub fn confirm_request(&mut self, output: &mut dyn Output, connection_id: u64) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };

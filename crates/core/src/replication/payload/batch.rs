@@ -313,6 +313,10 @@ impl Batch {
         // A descriptor of a corrupt payload could name other groups. The records have their origins' checksums instead.
         let uses_descriptors =
             is_backed_up && self.iterate_messages().all(|message| is_message_checksum_valid(&message.payload));
+        debug_assert!(
+            !is_backed_up || sequencer.list_replacements(&holders).is_empty(),
+            "{holders:?} are insufficient"
+        );
         let is_external = |submission: &Submission| uses_descriptors && submission.message.is_some();
         for run in self.submissions.chunk_by(|first, second| is_external(first) == is_external(second)) {
             if is_external(&run[0]) {

@@ -238,6 +238,7 @@ impl PayloadExchange {
         is_served: bool,
     ) -> Option<&[u8]> {
         let is_duty = || self.slot.zip(item.get_holders()).is_some_and(|(slot, holders)| holders.slots.contains(&slot));
+        debug_assert!(!self.store.is_ordered(id), "{id:?} has got a second position");
         let mut bytes = None;
         if let Some((entry, recipients)) = self.store.mark_ordered(id, is_duty) {
             item.mark_local();

@@ -152,6 +152,10 @@ impl PayloadStore {
         }
     }
 
+    pub(super) fn is_ordered(&self, id: PayloadId) -> bool {
+        matches!(self.entries.get(&id), Some(Entry { state: State::Ordered { .. }, .. }))
+    }
+
     /// Keeps the payload until [`Self::remove_payload`]. Returns its entry, and its `recipients` at the first call.
     #[inline]
     pub(super) fn mark_ordered(

@@ -161,6 +161,7 @@ impl Streams {
             let is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot);
             stream.channel.watermark.is_suspended = if is_suspended { stream.encoded_lag } else { 0 };
             stream.update_acked_position(context, sequencer.position);
+            assert!(stream.acked_position <= appended_position, "an acknowledgement has passed a missing item");
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
         }
     }

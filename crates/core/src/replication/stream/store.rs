@@ -50,7 +50,8 @@ impl ItemStore {
 
     /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.
     pub fn release_items(&mut self, sequencer: &Sequencer, has_payload: impl Fn(PayloadId) -> bool) -> bool {
-        let (mut work_bytes, has_suspended) = (0, !sequencer.suspended_daemons.is_empty());
+        let suspended = &sequencer.suspended_daemons;
+        let (mut work_bytes, has_suspended) = (0, !suspended.is_empty());
         while let Some(items) = self.recent.front().filter(|_| self.released_position < sequencer.acked_floor) {
             for item in items.iterate_after(self.released_position) {
                 if item.position > sequencer.acked_floor || work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
@@ -59,9 +60,9 @@ impl ItemStore {
                 self.released_position = item.position;
                 self.recent_bytes -= item.get_unshared_bytes();
                 work_bytes += item.get_memory_bytes();
-                if has_suspended && item.is_needed(sequencer) {
+                if has_suspended && item.destinations.intersects(suspended) && item.is_needed(sequencer) {
                     let mut destinations = item.destinations.clone();
-                    destinations.retain_all(&sequencer.suspended_daemons);
+                    destinations.retain_all(suspended);
                     // A slice would keep its whole log entry allocated.
                     let copy_body = |body: &Bytes| Bytes::copy_from_slice(body);
                     let has_payload = item.get_payload_id().is_some_and(&has_payload);
