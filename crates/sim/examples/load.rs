@@ -79,7 +79,7 @@ struct Arguments {
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     /// Writes the input of one ring member and one follower to a file, for --replay.
-    #[arg(long, value_name = "FILE", conflicts_with = "fault")]
+    #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     /// Runs only the recorded follower, and prints its real CPU time. The other options must be those of the recording.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["record", "report", "check"])]

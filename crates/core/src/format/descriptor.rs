@@ -178,16 +178,17 @@ fn read_long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
 
 /// The decoded descriptors of several records.
 pub(crate) struct DescriptorList {
-    holders: Vec<Holders>,
-    /// Each without its names, and with its index in `holders` and its range in `names`.
-    descriptors: Vec<(Descriptor<'static>, usize, Range<usize>)>,
+    /// Each with the index of its first descriptor.
+    records: Vec<(Holders, usize)>,
+    /// Each without its names, and with their range in `names`.
+    descriptors: Vec<(Descriptor<'static>, Range<usize>)>,
     names: Vec<u8>,
 }
 
 impl DescriptorList {
     pub fn with_capacity(descriptor_count: usize) -> Self {
         Self {
-            holders: Vec::with_capacity(descriptor_count / 2),
+            records: Vec::with_capacity(descriptor_count / 4),
             descriptors: Vec::with_capacity(descriptor_count),
             names: Vec::with_capacity(16 * descriptor_count),
         }
@@ -201,7 +202,7 @@ impl DescriptorList {
         for _ in 0..read_varint::<usize>(reader)? {
             holders.slots.push(read_varint(reader)?);
         }
-        self.holders.push(holders);
+        self.records.push((holders, self.descriptors.len()));
         let (mut next_start, mut previous_name) = (None, 0..0);
         while let Ok(flags) = reader.read_u8() {
             let (origin, seq_offset, previous_checksum) = match flags & HAS_START {
@@ -225,16 +226,26 @@ impl DescriptorList {
             let descriptor =
                 Descriptor { origin, seq_offset, fragment_count, checksums, connection_offset, byte_count, names: &[] };
             next_start = Some(descriptor.get_next_start());
-            self.descriptors.push((descriptor, self.holders.len() - 1, names_start..self.names.len()));
+            self.descriptors.push((descriptor, names_start..self.names.len()));
         }
         Ok(())
     }
 
     #[inline]
-    pub fn iterate_descriptors(&self) -> impl ExactSizeIterator<Item = (&Holders, Descriptor<'_>)> {
-        self.descriptors.iter().map(|(descriptor, holders_index, names)| {
-            (&self.holders[*holders_index], Descriptor { names: &self.names[names.clone()], ..*descriptor })
-        })
+    fn iterate_range(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = Descriptor<'_>> {
+        let descriptors = self.descriptors[range].iter();
+        descriptors.map(|(descriptor, names)| Descriptor { names: &self.names[names.clone()], ..*descriptor })
+    }
+
+    #[inline]
+    pub fn iterate_descriptors(&self) -> impl ExactSizeIterator<Item = Descriptor<'_>> {
+        self.iterate_range(0..self.descriptors.len())
+    }
+
+    #[inline]
+    pub fn iterate_records(&self) -> impl Iterator<Item = (&Holders, impl Iterator<Item = Descriptor<'_>>)> {
+        let ends = self.records.iter().skip(1).map(|&(_, start)| start).chain([self.descriptors.len()]);
+        self.records.iter().zip(ends).map(|((holders, start), end)| (holders, self.iterate_range(*start..end)))
     }
 }
 
@@ -251,7 +262,8 @@ mod tests {
         write_descriptors(&mut output, &holders, descriptors.iter().copied());
         let bodies = Vec::from_iter(iterate_frames(&output).map(|(_, body)| body.to_vec()));
         bodies.iter().for_each(|body| list.decode_record(body).unwrap());
-        assert!(list.iterate_descriptors().eq(descriptors.iter().map(|&descriptor| (&holders, descriptor))));
+        assert!(list.iterate_records().all(|(each, _)| *each == holders));
+        assert!(list.iterate_records().flat_map(|(_, descriptors)| descriptors).eq(descriptors.iter().copied()));
         bodies
     }
 
@@ -289,9 +301,7 @@ mod tests {
             body[rng.usize(..200)] = rng.u8(..);
             let mut list = DescriptorList::with_capacity(0);
             _ = list.decode_record(&body);
-            assert!(
-                list.iterate_descriptors().all(|(_, descriptor)| Reader(descriptor.names).read_name_bytes().is_ok())
-            );
+            assert!(list.iterate_descriptors().all(|descriptor| Reader(descriptor.names).read_name_bytes().is_ok()));
         }
     }
 

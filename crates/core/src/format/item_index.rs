@@ -94,9 +94,7 @@ impl ItemIndex {
 
     #[inline]
     fn push_holders(&mut self, holders: &Holders) -> u32 {
-        // Comparing two slices would call `memcmp`.
-        let is_equal = |last: &Holders| last.position == holders.position && last.slots.iter().eq(&holders.slots);
-        if !self.holders.last().is_some_and(is_equal) {
+        if self.holders.last() != Some(holders) {
             self.holders.push(holders.clone());
         }
         self.holders.len() as u32 - 1

@@ -85,7 +85,8 @@ fn is_unordered(sequencer: &Sequencer, served: &DaemonSet, record: &[u8]) -> Opt
     }
     let mut list = DescriptorList::with_capacity(16);
     list.decode_record(body).ok()?;
-    Some(list.iterate_descriptors().any(|(holders, descriptor)| {
+    let (holders, mut descriptors) = list.iterate_records().next()?;
+    Some(descriptors.any(|descriptor| {
         served.contains(descriptor.origin)
             && sequencer.find_daemon_at(descriptor.origin, holders.position).is_some_and(|daemon| {
                 let last_offset = descriptor.seq_offset.wrapping_add(descriptor.fragment_count.into());

@@ -30,13 +30,18 @@ impl Sequencer {
             byte_count += HEADER_BYTES + body.len();
             result = list.decode_record(body);
         }
-        let iterate_descriptors = || list.iterate_descriptors().map(|(_, descriptor)| descriptor);
-        let hashes = Vec::from_iter(iterate_descriptors().map(|each| self.groups.hash_name(each.split_names().0)));
+        let hashes = Vec::from_iter(list.iterate_descriptors().map(|each| self.groups.hash_name(each.split_names().0)));
         self.prefetch_groups(&hashes);
         let route_names = |(descriptor, &hash): (Descriptor, _)| self.route_names(hash, descriptor.names);
-        let all_destinations = Vec::from_iter(iterate_descriptors().zip(&hashes).map(route_names));
-        for ((holders, descriptor), destinations) in list.iterate_descriptors().zip(all_destinations) {
-            self.apply_descriptor(holders, descriptor, destinations);
+        let mut all_destinations = Vec::from_iter(list.iterate_descriptors().zip(&hashes).map(route_names)).into_iter();
+        for (holders, descriptors) in list.iterate_records() {
+            let previous_position = self.position;
+            for (descriptor, destinations) in descriptors.zip(&mut all_destinations) {
+                self.apply_descriptor(holders, descriptor, destinations);
+            }
+            if self.position > previous_position {
+                self.record_holders(holders);
+            }
         }
         (byte_count, result)
     }
@@ -80,6 +85,7 @@ impl Sequencer {
     pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
         let destinations = self.route_message(Route::from_names(connection_id, names));
         self.order_payload((origin, connection_id), (payload.id, payload.byte_count), &payload.holders, destinations);
+        self.record_holders(&payload.holders);
     }
 
     /// Gives the message with the id and the size in `payload` its position, even if it has no recipient.
@@ -94,7 +100,6 @@ impl Sequencer {
         self.confirmation_rounds.record_request(origin);
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
-        self.record_holders(holders);
         self.position += 1;
         self.effects.items.push_payload(self.position, destinations, payload, holders);
         if !reaches_origin {

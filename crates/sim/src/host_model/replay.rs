@@ -118,7 +118,7 @@ impl Replay {
     pub fn build_report(&self, usage: &HostUsage, send_count: f64) -> ReplayReport {
         ReplayReport {
             send_ns: usage.real_time.as_nanos() as f64 / send_count,
-            has_diverged: usage.interface.sent_bytes != self.host.sent_bytes,
+            has_diverged: usage.interface.sent_bytes != self.host.sent_bytes || usage.role != self.host.role,
         }
     }
 }
@@ -127,13 +127,13 @@ impl Replay {
 pub struct ReplayReport {
     /// The daemon's CPU time on this machine for each send in the cluster. It has no system calls and no encryption.
     pub send_ns: f64,
-    /// Whether the host has sent other bytes than in the recorded run. The time is then meaningless.
+    /// Whether the host has sent other bytes than in the recorded run, or has lost its role. The time is then meaningless.
     pub has_diverged: bool,
 }
 
 impl Display for ReplayReport {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
-        let remark = if self.has_diverged { ", but the replay has diverged" } else { "" };
+        let remark = if self.has_diverged { ", but the host has diverged or lost its role" } else { "" };
         write!(output, "{:.0} ns for each send in the cluster{remark}", self.send_ns)
     }
 }

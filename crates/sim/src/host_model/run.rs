@@ -71,10 +71,10 @@ pub fn record_load(
     Ok((run.run_phases(options, &plan)?, run.cluster.recording.expect("a run keeps its recording")))
 }
 
-/// Runs only the host with `role` in `recording`, whose run has had the same `options`.
+/// Runs only the host with `role` in `recording`, whose run has had the same `options`. No fault affects that host.
 ///
 /// # Errors
-/// If the workload has a fault, or `recording` has no such host.
+/// If `recording` has no such host.
 pub fn replay_load(
     options: &LoadOptions,
     recording: &Recording,
@@ -82,7 +82,6 @@ pub fn replay_load(
     report_progress: &(dyn Fn(Time, &str) + Sync),
 ) -> Result<ReplayReport> {
     let (workload, plan) = (&options.workload, Plan::new(options.workload.clone())?);
-    ensure!(workload.faults.is_empty(), "a replay supports no faults");
     let replay =
         Replay::new(recording, role).with_context(|| format!("the recording has no host with role {role:?}"))?;
     let [formed_at, joined_at] = recording.phase_ends[..] else { bail!("the recording lacks the ends of its phases") };
@@ -190,7 +189,9 @@ impl<'a> Run<'a> {
             let (start, start_count) = (self.cluster.now, self.count_ordered_sends());
             let end = deadline.min(start + PROGRESS_INTERVAL);
             while self.cluster.now < end {
-                self.faults.update_faults(&mut self.cluster)?;
+                if self.cluster.replay.is_none() {
+                    self.faults.update_faults(&mut self.cluster)?;
+                }
                 self.run_slice(end.min(self.cluster.now + SLICE_DURATION));
             }
             let rate = (self.count_ordered_sends() - start_count) as f64 / (end - start).as_secs_f64();

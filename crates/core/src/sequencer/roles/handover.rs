@@ -56,8 +56,7 @@ impl Sequencer {
         self.begin_round(Vec::from_iter(former_holders));
     }
 
-    /// Precedes the item of a payload. Its descriptor can have waited since before a round.
-    #[inline]
+    /// Follows the items of payloads with `holders`. Their descriptors can have waited since before a round.
     pub(in crate::sequencer) fn record_holders(&mut self, holders: &Holders) {
         self.replicas.handover.copy_count = holders.slots.len();
         if self.are_holders_outdated(holders) {
@@ -78,9 +77,12 @@ impl Sequencer {
         added.iterate_slots().for_each(|slot| handover.former_holders.insert(slot));
         (handover.round, handover.unconfirmed) = (handover.round + 1, self.replicas.all.clone());
         handover.last_position = self.position + 1;
-        let progress_count = handover.progress_count;
-        self.emit_handover_item(Some(progress_count), added);
-        self.update_readiness();
+        // Every descriptor that was on its way at a change restarts the round, and the readiness depends on all daemons.
+        if !added.is_empty() {
+            let progress_count = handover.progress_count;
+            self.emit_handover_item(Some(progress_count), added);
+            self.update_readiness();
+        }
     }
 
     fn record_handover_progress(&mut self) {
