@@ -40,11 +40,39 @@ fn iterate_bits(words: impl Iterator<Item = u64>) -> impl Iterator<Item = Slot> 
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "EncodedSet", into = "EncodedSet")]
 pub(crate) struct DaemonSet {
     /// Ascending. It is empty if there is a bitmap.
     list: [Slot; MAX_LISTED_SLOT_COUNT],
     /// Copied on write.
     bitmap: Option<Arc<[u64]>>,
+}
+
+/// Omits the unused slots, and keeps the representation.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum EncodedSet {
+    List(SmallVec<[Slot; MAX_LISTED_SLOT_COUNT]>),
+    Bitmap(SmallVec<[[u8; 8]; 16]>),
+}
+
+impl From<DaemonSet> for EncodedSet {
+    fn from(set: DaemonSet) -> Self {
+        match &set.bitmap {
+            None => Self::List(set.iterate_list().collect()),
+            Some(words) => Self::Bitmap(words.iter().map(|word| word.to_le_bytes()).collect()),
+        }
+    }
+}
+
+impl From<EncodedSet> for DaemonSet {
+    fn from(set: EncodedSet) -> Self {
+        match set {
+            EncodedSet::List(slots) => slots.into_iter().collect(),
+            EncodedSet::Bitmap(words) => {
+                Self { bitmap: Some(words.into_iter().map(u64::from_le_bytes).collect()), ..Self::default() }
+            }
+        }
+    }
 }
 
 impl Default for DaemonSet {
@@ -251,6 +279,8 @@ mod tests {
             let mut sums = vec![0; end_slot.into()];
             set.add_to_sums(&mut sums, 1);
             assert!((0..end_slot).map(|slot| u64::from(expected.contains(&slot))).eq(sums));
+            let decoded: DaemonSet = postcard::from_bytes(&postcard::to_stdvec(&set).unwrap()).unwrap();
+            assert_eq!((decoded.list, &decoded.bitmap), (set.list, &set.bitmap));
             let mut retained = set.clone();
             retained.retain_all(&other);
             assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));

@@ -77,12 +77,6 @@ impl ItemIndex {
         Self { rows: Vec::with_capacity(item_count), ..Self::default() }
     }
 
-    pub fn from_item(item: Item) -> Self {
-        let mut index = Self::default();
-        index.copy_item(item, item.destinations.clone(), Bytes::clone);
-        index
-    }
-
     #[inline]
     fn push_body(&mut self, body: Bytes) -> u32 {
         if body.is_empty() {

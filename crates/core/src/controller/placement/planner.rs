@@ -442,7 +442,7 @@ impl Planner {
             transfer.channel.sender.reports_queue_delay = ring.get_member_count() == 1
                 || circulation.get_token_timeout(context) > context.get_duration(Timeouts::LONG_QUEUE_DELAY);
             let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, leader.store, in_flight_bytes < max_bytes);
+            transfer.poll_output(context, ring, leader, in_flight_bytes < max_bytes);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
             self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
         }

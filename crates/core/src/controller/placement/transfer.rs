@@ -15,16 +15,16 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::checked_frame::write_message;
 use crate::format::datagram::Kind;
-use crate::format::item_index::ItemIndex;
 use crate::format::messages::transfer::{MAX_STEP_BYTES, Part};
 use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
-use crate::replication::stream::ItemStore;
 use crate::ring::Ring;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
+/// A part can be empty, so its size does not bound the items that a step examines.
+const MAX_STEP_ITEM_PART_COUNT: usize = 16;
 /// The export waits while every learner has this much of it left to load.
 const MAX_GROUP_BACKLOG_BYTES: usize = 1 << 20;
 
@@ -79,8 +79,8 @@ pub(super) struct Transfer {
     parts: VecDeque<Part>,
     /// Whether the learner has been suspended or demoted before.
     has_failed: bool,
-    /// The positions of the snapshot's items that are not yet written: after `start`, up to `end`. The store may free
-    /// or archive some meanwhile, but the learner applies the same acknowledgements before it serves any daemon.
+    /// The positions of the snapshot's items that are not yet written: after `start`, up to `end`. Those that are
+    /// acknowledged meanwhile are omitted, but the learner applies the same acknowledgements before it serves any daemon.
     item_positions: Option<Range<u64>>,
     checkpoint: Option<Checkpoint>,
     next_checkpoint_at: Time,
@@ -158,13 +158,13 @@ impl Transfer {
     }
 
     /// Without `has_link_capacity`, only a checkpoint that follows no unsent data is sent.
-    pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, store: &ItemStore, has_link_capacity: bool) {
+    pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, leader: &LeaderState, has_link_capacity: bool) {
         let acked_offset = self.channel.sender.acked_offset.min(self.snapshot_offsets.end);
         if acked_offset > self.snapshot_offsets.start {
             (self.snapshot_offsets.start, self.progress_at) = (acked_offset, Some(context.now));
         }
         if has_link_capacity && self.item_positions.is_some() {
-            self.write_snapshot(store);
+            self.write_snapshot(leader);
             self.snapshot_offsets.end = self.channel.sender.get_end_offset();
         }
         let has_unsent_data = self.channel.sender.sent_offset < self.channel.sender.get_end_offset();
@@ -175,19 +175,19 @@ impl Transfer {
         self.channel.poll_timers(context);
     }
 
-    fn write_snapshot(&mut self, store: &ItemStore) {
+    fn write_snapshot(&mut self, leader: &LeaderState) {
         let Some(positions) = &mut self.item_positions else { return };
-        let (sender, end_position) = (&mut self.channel.sender, positions.end);
-        let mut items = store.iterate_after(positions.start).take_while(|item| item.position <= end_position);
+        let (sender, mut item_part_count) = (&mut self.channel.sender, 0);
         while sender.get_end_offset() - sender.sent_offset < MAX_STEP_BYTES as u64
+            && item_part_count < MAX_STEP_ITEM_PART_COUNT
             && (self.consumed_seq.is_some() || !self.parts.is_empty())
             && let Some(output) = sender.reserve_frame()
         {
             if let Some(part) = self.parts.pop_front() {
                 write_message(output, &part);
-            } else if let Some(item) = items.next() {
-                write_message(output, &Part::Items(ItemIndex::from_item(item)));
-                positions.start = item.position;
+            } else if let Some(items) = leader.store.export_items(leader.sequencer, positions) {
+                write_message(output, &Part::Items(items));
+                item_part_count += 1;
             } else {
                 write_message(output, &Part::ItemsEnd);
                 (self.item_positions, self.next_checkpoint_at) = (None, Time(0));

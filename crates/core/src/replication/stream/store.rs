@@ -1,17 +1,22 @@
 //! The items that some daemon has not acknowledged. Every replica retains all of them, so any can serve any leaf.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::archive::{Archive, iterate_indexes_after};
+use crate::base::daemon_set::DaemonSet;
 use crate::format::descriptor::PayloadId;
-use crate::format::item_index::{Item, ItemIndex};
+use crate::format::item_index::{ITEM_BYTES, Item, ItemIndex};
 use crate::sequencer::Sequencer;
 
 /// The items that one poll releases, which is more than one poll adds. A suspension can release 100 MB, and copying
 /// that at once would hold up the token until its timeout.
 const MAX_RELEASED_BYTES_PER_POLL: usize = 1 << 20;
+/// A part of an export ends after this many stored items, or with the one that reaches this size.
+const MAX_PART_ITEM_COUNT: usize = 512;
+const PART_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct ItemStore {
@@ -46,6 +51,25 @@ impl ItemStore {
     pub fn iterate_after(&self, position: u64) -> impl Iterator<Item = Item<'_>> {
         let recent_items = iterate_indexes_after(&self.recent, position.max(self.released_position));
         self.archive.iterate_after(position).chain(recent_items)
+    }
+
+    /// Returns the next part of the items after `positions.start` and up to `positions.end`, and advances that range.
+    ///
+    /// Each has only the destinations that still need it. While a few daemons lag, most items have none and are omitted.
+    pub fn export_items(&self, sequencer: &Sequencer, positions: &mut Range<u64>) -> Option<ItemIndex> {
+        let (mut exported, mut byte_count, Range { start, end }) = (ItemIndex::default(), 0, positions.clone());
+        for item in self.iterate_after(start).take_while(|item| item.position <= end).take(MAX_PART_ITEM_COUNT) {
+            positions.start = item.position;
+            let destinations = DaemonSet::from_iter(item.iterate_needing_daemons(sequencer));
+            if !destinations.is_empty() {
+                exported.copy_item(item, destinations, Bytes::clone);
+                byte_count += if item.get_payload().is_some() { ITEM_BYTES } else { item.get_memory_bytes() };
+            }
+            if byte_count >= PART_BYTES {
+                break;
+            }
+        }
+        (positions.start > start).then_some(exported)
     }
 
     /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.

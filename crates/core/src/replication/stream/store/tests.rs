@@ -1,9 +1,9 @@
 use super::*;
-use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::base::daemon_set::Slot;
 use crate::format::host_list::HostList;
 
 const BODY_BYTES: usize = 4000;
-const ITEM_BYTES: usize = crate::format::item_index::ITEM_BYTES + BODY_BYTES;
+const ITEM_BYTES: usize = super::ITEM_BYTES + BODY_BYTES;
 const ARCHIVED_BYTES: usize = ITEM_BYTES + crate::replication::stream::archive_usage::BODY_OVERHEAD_BYTES;
 /// About 8 MiB.
 const ITEM_COUNT: u64 = 2000;
@@ -110,6 +110,21 @@ fn steps_during_a_compaction_keep_the_order() {
         (store.recent_bytes, store.archive.get_byte_count()),
         (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES)
     );
+}
+
+#[test]
+fn export_has_exactly_the_needed_items_of_its_range() {
+    let (store, sequencer) = (build_store(), build_sequencer(100, false));
+    let (mut copy, mut positions) = (ItemStore::default(), 0..ITEM_COUNT);
+    while let Some(items) = store.export_items(&sequencer, &mut positions) {
+        assert!(items.count_items() * BODY_BYTES < PART_BYTES + BODY_BYTES);
+        copy.archive.import_items(&items);
+    }
+    assert_complete_stream(&copy, 100);
+    assert!(
+        copy.iterate_after(0).all(|item| item.position > 100 && item.destinations.iterate_slots().eq([LAGGING_SLOT]))
+    );
+    assert_eq!(store.export_items(&sequencer, &mut (100..103)).map(|items| items.count_items()), Some(1));
 }
 
 fn push_items(archive: &mut Archive, positions: impl Iterator<Item = u64>) {
