@@ -67,7 +67,6 @@ pub(crate) struct PayloadStore {
     recovered_bytes: usize,
     /// The payloads that have arrived after their items, since the last [`Self::take_fetched_bytes`].
     fetched_bytes: usize,
-    segment: bytes::BytesMut,
 }
 
 impl PayloadStore {
@@ -114,12 +113,7 @@ impl PayloadStore {
     }
 
     pub(super) fn insert_unordered(&mut self, id: PayloadId, known_position: u64, bytes: &[u8]) {
-        if self.segment.capacity() < bytes.len() {
-            self.segment = bytes::BytesMut::with_capacity(bytes.len().max(32 << 10));
-        }
-        self.segment.extend_from_slice(bytes);
-        let bytes = self.segment.split().freeze();
-        self.insert_shared(id, known_position, || bytes);
+        self.insert_shared(id, known_position, || Bytes::copy_from_slice(bytes));
     }
 
     fn insert_shared(&mut self, id: PayloadId, known_position: u64, get_bytes: impl FnOnce() -> Bytes) -> &mut Entry {
