@@ -16,7 +16,7 @@ So the delay is stated as a number, and a reader is disconnected if it is above 
 | The stream's lag | The header's byte `is_suspended`, in steps of 9%. Without a datagram or a quorum, the daemon lets the lag grow with the time |
 | An origin's delay | The record `SendDelay`, which states twice the longest wait, and is repeated when the wait exceeds that |
 | The daemon's pauses | The time by which an iteration is late, beyond 10 ms |
-| Views of a daemon's change of state | A fixed 5 s |
+| Views of a daemon's change of state | 5 s to begin, and then a [credit](bug-2181-state-views-evict-reader.md) |
 
 The first delayed events precede their report. That needed several cases before, and now none, because no decision is made within 1 s.
 
@@ -39,7 +39,7 @@ The first delayed events precede their report. That needed several cases before,
 It draws limits, rates, outages, pauses, steady delays and read-aheads. With 50,000 seeds for each property, no reader at 105% of its groups' rate or more was disconnected, and every one at up to 95% was. The repository runs 1,000.
 Two combinations of pauses and a read-ahead are excluded, because the daemon cannot tell them apart:
 
-- A reader at exactly 100% never recovers the time in which a pause has left it without events. A read-ahead hides that until the pause is forgotten, and its backlog later reaches the limit.
+- A reader at exactly 100% never recovers the time in which a pause has left it without events. A read-ahead hides that until the pause is forgotten, and its backlog later reaches the limit ([2152](bug-2152-read-ahead-hides-fast-reader.md)).
 - A slow reader that has events during the pauses looks like a faster one that has waited for a refill. It stays, up to `receive_budget_bytes`, if its share of its groups' rate exceeds the share of the time in which the daemon runs.
 
 ## Runs
@@ -59,7 +59,8 @@ Each row is one run of six real daemons for 60 s, nine at once on four cores of 
 | Two of three ring members pause for 6 s of 14 | 9, 9, **11** | 21, 23, stays |
 
 Without a fault, the fast reader was disconnected after 30 s in that run. It made up for at most 20 ms of lost CPU time, so it was probably slower than its group, but that was not traced. With 0.2 s and less load, it stayed in 3 of 3 runs.
-A slow reader thus goes sooner after short faults, and about twice as late after long ones. Long pauses of its own daemon postpone that most, because only running time counts.
+A slow reader thus goes sooner after short faults, and about twice as late after long ones. Long pauses of its own daemon postpone that most, because only running time counts ([2151](bug-2151-pauses-keep-stalled-reader.md)).
+Without a fault, 0.2.0 disconnected a reader as soon as it exceeded its limit, which this rule also requires, so that run shows no new weakness.
 
 ## Cost
 

@@ -48,7 +48,7 @@ impl Clients {
             Ok(is_copied) => is_copied,
             Err(error) => return self.handle_queue_error(key, error),
         };
-        self.connections[key].receive_queue.record_delivery(frame.len());
+        self.connections[key].receive_queue.record_delivery(frame);
         self.counters.delivered_count += 1;
         self.counters.delivered_bytes += frame.len() as u64;
         if !is_copied {
@@ -61,10 +61,19 @@ impl Clients {
 
     /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
     pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
-        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
-        if *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err() {
+        if !self.is_slow_reader(key) {
+            return;
+        }
+        // A socket reports space only once it is nearly empty, but a write finds the space of any read.
+        self.flush_socket(key);
+        if !self.connections[key].output.is_closed() && self.is_slow_reader(key) {
             self.evict_slow_reader(key, "receive_limit_bytes");
         }
+    }
+
+    fn is_slow_reader(&mut self, key: ClientKey) -> bool {
+        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
+        *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err()
     }
 
     /// Implements `Output::confirm_request`.

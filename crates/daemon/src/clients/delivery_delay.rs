@@ -13,7 +13,8 @@ use ordercast_core::status::{Event, State};
 use super::Clients;
 use super::reader_lag::DeliveryClock;
 
-/// A daemon's suspension, resumption or removal causes a view in each group of its clients at once.
+/// A daemon's suspension, resumption or removal causes a view in each group of its clients at once. A reader must begin
+/// to take them within this time, and then has a [credit](super::reader_lag::ViewCredit) for them.
 const STATE_VIEW_DELAY: Duration = Duration::from_secs(5);
 /// An iteration that starts later than this after its deadline shows a pause of the process.
 pub const MAX_ITERATION_DELAY: Duration = Duration::from_millis(10);

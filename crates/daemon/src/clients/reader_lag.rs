@@ -7,6 +7,8 @@
 //!
 //! Only the wait of one event is measured, the *checkpoint*. Once the reader has taken it, the newest event replaces it.
 //! A measured wait is therefore never too long, and the oldest event's wait is at most twice the allowed lag.
+//!
+//! A reader that reads may in addition be behind by its [`ViewCredit`].
 
 use std::time::Duration;
 
@@ -30,24 +32,73 @@ pub struct Backlog {
     /// The size of all events so far.
     pub delivered_bytes: u64,
     pub unread_bytes: u64,
+    pub credit: ViewCredit,
     pub is_over_limit: bool,
     /// Whether the unread events wait for the reader, and not for the daemon's copies.
     pub awaits_reader: bool,
 }
 
+/// The backlog that *state views* can cause: those of a daemon's suspension, resumption or removal.
+///
+/// They are additional events, so no delay bounds the time that they take. But a reader that is as fast as its groups needs
+/// no longer for a view than its groups need for as many bytes, or for one event. So each view counts with one later event.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ViewCredit {
+    view_count: u64,
+    paired_event_count: u64,
+    byte_count: u64,
+}
+
+impl ViewCredit {
+    #[inline]
+    pub fn record_event(&mut self, event_bytes: u64, is_state_view: bool) {
+        if is_state_view {
+            self.view_count += 1;
+            self.byte_count += event_bytes;
+        } else if self.paired_event_count < self.view_count {
+            self.paired_event_count += 1;
+            self.byte_count += event_bytes;
+        }
+    }
+}
+
+/// A byte offset in a connection's events, and how long it has waited for the reader.
+#[derive(Clone, Copy, Debug, Default)]
+struct Checkpoint {
+    offset: u64,
+    /// The `paused_time` at which it was set.
+    paused_time: Duration,
+    wait: Duration,
+}
+
+impl Checkpoint {
+    /// Adds `wait`, or moves to `next_offset` if `taken_bytes` has reached this one.
+    fn update_wait(&mut self, taken_bytes: u64, wait: Duration, next_offset: u64, clock: DeliveryClock) {
+        if taken_bytes >= self.offset {
+            *self = Self { offset: next_offset, paused_time: clock.paused_time, wait: Duration::ZERO };
+        } else {
+            self.wait += wait;
+        }
+    }
+}
+
 /// What the rule retains of one reader between two checks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReaderLag {
-    /// The `delivered_bytes` and the `paused_time` at which the checkpoint was set.
-    checkpoint_bytes: u64,
-    checkpoint_paused_time: Duration,
-    checkpoint_wait: Duration,
+    checkpoint: Checkpoint,
+    /// It is set the bytes of `credit` before the newest event.
+    credited_checkpoint: Checkpoint,
+    /// The values at the last check.
+    credit: ViewCredit,
+    taken_bytes: u64,
+    /// Whether the reader has taken an awaiting event since the credit began. A stalled reader gets no credit.
+    has_read: bool,
     /// The `running_time` of the last check, if the events then awaited the reader.
     awaited_since: Option<Duration>,
     /// The highest `delay` since the reader last kept up, and the `paused_time` then.
     max_delay: Duration,
     initial_paused_time: Duration,
-    /// The `running_time` at which `max_delay` last rose, or the reader last used half of [`MIN_ALLOWED_LAG`].
+    /// The `running_time` at which `max_delay` rose, a state view arrived, or the reader used half of [`MIN_ALLOWED_LAG`].
     extended_at: Duration,
 }
 
@@ -56,12 +107,18 @@ pub struct SlowReader;
 
 impl ReaderLag {
     pub fn new(clock: DeliveryClock) -> Self {
-        Self { checkpoint_paused_time: clock.paused_time, initial_paused_time: clock.paused_time, ..Self::default() }
+        let checkpoint = Checkpoint { paused_time: clock.paused_time, ..Checkpoint::default() };
+        Self { checkpoint, credited_checkpoint: checkpoint, initial_paused_time: clock.paused_time, ..Self::default() }
     }
 
-    /// A pause after the checkpoint delays only later events, so a stalled reader gains nothing from it.
-    fn get_allowed_lag(&self) -> Duration {
-        MIN_ALLOWED_LAG + self.max_delay + (self.checkpoint_paused_time - self.initial_paused_time)
+    /// Returns the credit that remains after a check. It ends once the reader has kept up.
+    pub fn get_credit(&self) -> ViewCredit {
+        self.credit
+    }
+
+    /// A pause after `checkpoint` delays only later events, so a stalled reader gains nothing from it.
+    fn get_allowed_lag(&self, checkpoint: Checkpoint) -> Duration {
+        MIN_ALLOWED_LAG + self.max_delay + checkpoint.paused_time.saturating_sub(self.initial_paused_time)
     }
 }
 
@@ -73,24 +130,31 @@ pub fn check_reader_lag(mut lag: ReaderLag, clock: DeliveryClock, backlog: Backl
         lag.extended_at = clock.running_time;
     }
     let taken_bytes = backlog.delivered_bytes.saturating_sub(backlog.unread_bytes);
-    if taken_bytes >= lag.checkpoint_bytes {
-        // A library that has read ahead takes nothing until its application has caught up, so one short wait shows little.
-        let has_kept_up = clock.running_time - lag.extended_at > lag.get_allowed_lag();
-        if has_kept_up {
-            lag.max_delay = clock.delay;
-            lag.initial_paused_time = lag.checkpoint_paused_time;
-        }
-        lag.checkpoint_bytes = backlog.delivered_bytes;
-        lag.checkpoint_paused_time = clock.paused_time;
-        lag.checkpoint_wait = Duration::ZERO;
-    } else if let Some(since) = lag.awaited_since {
-        lag.checkpoint_wait += clock.running_time - since;
+    lag.has_read |= lag.awaited_since.is_some() && taken_bytes > lag.taken_bytes;
+    if backlog.credit.view_count > lag.credit.view_count {
+        lag.has_read &= lag.credit.view_count > 0;
+        lag.extended_at = clock.running_time;
     }
-    if lag.checkpoint_wait > MIN_ALLOWED_LAG / 2 {
+    lag.credit = backlog.credit;
+    lag.taken_bytes = taken_bytes;
+    // A library that has read ahead takes nothing until its application has caught up, so one short wait shows little.
+    let has_kept_up = taken_bytes >= lag.checkpoint.offset
+        && clock.running_time - lag.extended_at > lag.get_allowed_lag(lag.checkpoint);
+    if has_kept_up {
+        lag.max_delay = clock.delay;
+        lag.initial_paused_time = lag.checkpoint.paused_time;
+        lag.credit = ViewCredit::default();
+    }
+    let wait = lag.awaited_since.map_or(Duration::ZERO, |since| clock.running_time - since);
+    lag.checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes, clock);
+    lag.credited_checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes - lag.credit.byte_count, clock);
+    if lag.checkpoint.wait > MIN_ALLOWED_LAG / 2 {
         lag.extended_at = clock.running_time;
     }
     lag.awaited_since = backlog.awaits_reader.then_some(clock.running_time);
-    if backlog.is_over_limit && lag.checkpoint_wait > lag.get_allowed_lag() { Err(SlowReader) } else { Ok(lag) }
+    let has_credit = lag.credit.view_count > 0 && lag.has_read;
+    let checkpoint = if has_credit { lag.credited_checkpoint } else { lag.checkpoint };
+    if backlog.is_over_limit && checkpoint.wait > lag.get_allowed_lag(checkpoint) { Err(SlowReader) } else { Ok(lag) }
 }
 
 #[cfg(test)]

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use ordercast_wire::event::{VIEW_FRAME, View, ViewCause};
+use ordercast_wire::frame::split_frame;
+
 use super::output::Output;
-use super::reader_lag::{Backlog, DeliveryClock, ReaderLag, SlowReader, check_reader_lag};
+use super::reader_lag::{Backlog, DeliveryClock, ReaderLag, SlowReader, ViewCredit, check_reader_lag};
 use super::shared_frames::DeferredFrames;
 
 /// The initial value of `sharing_limit_bytes`.
@@ -13,12 +16,20 @@ const SHARING_UNREAD_BYTES: usize = 256 << 10;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
+#[inline]
+fn is_state_view(frame: &[u8]) -> bool {
+    use ViewCause::{DaemonFailed, DaemonStopped, Resumed, Suspended};
+    let Ok((VIEW_FRAME, body)) = split_frame(frame) else { return false };
+    View::decode(body).is_ok_and(|view| matches!(view.cause, Suspended | Resumed | DaemonStopped | DaemonFailed))
+}
+
 /// The fields that a delivery uses come first, so that they share cache lines.
 #[repr(C)]
 pub struct ReceiveQueue {
     limit_bytes: usize,
     delivered_count: u64,
     delivered_bytes: u64,
+    view_credit: ViewCredit,
     pub deferred: DeferredFrames,
     /// While the daemon prefers shared frames, a shared-memory queue with this many unread bytes is blocked.
     sharing_limit_bytes: usize,
@@ -33,6 +44,7 @@ impl ReceiveQueue {
             limit_bytes,
             delivered_count: 0,
             delivered_bytes: 0,
+            view_credit: ViewCredit::default(),
             deferred: DeferredFrames::default(),
             sharing_limit_bytes: SHARING_UNREAD_BYTES,
             retry_interval: MIN_RETRY_INTERVAL,
@@ -55,9 +67,10 @@ impl ReceiveQueue {
 
     /// Counts a frame that the output or `deferred` has taken.
     #[inline]
-    pub fn record_delivery(&mut self, frame_bytes: usize) {
+    pub fn record_delivery(&mut self, frame: &[u8]) {
         self.delivered_count += 1;
-        self.delivered_bytes += frame_bytes as u64;
+        self.delivered_bytes += frame.len() as u64;
+        self.view_credit.record_event(frame.len() as u64, is_state_view(frame));
     }
 
     /// Applies the rule for slow readers to the events here and in `output`.
@@ -68,11 +81,13 @@ impl ReceiveQueue {
         let backlog = Backlog {
             delivered_bytes: self.delivered_bytes,
             unread_bytes: unread_bytes as u64,
+            credit: self.view_credit,
             // One event may exceed the limit.
             is_over_limit: unread_bytes > self.limit_bytes && self.deferred.get_frame_count() > 1,
             awaits_reader: has_unread_queue || self.deferred.is_blocked(),
         };
         self.lag = check_reader_lag(self.lag, clock, backlog)?;
+        self.view_credit = self.lag.get_credit();
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! Properties of the rule, for random delays, pauses and readers. Sizes are in bytes, and a step is 10 ms.
 
+use std::collections::VecDeque;
+
 use super::*;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -28,8 +30,52 @@ impl Recurrence {
     }
 }
 
+/// `view_count` state views precede the group's event of each of `steps`.
+#[derive(Debug, Default)]
+struct Views {
+    steps: Vec<u64>,
+    view_count: u64,
+    view_bytes: u64,
+    /// The reader needs as long for a view as for this many bytes of its group.
+    view_cost: u64,
+}
+
+/// The events as the application reads them.
+#[derive(Default)]
+struct Stream {
+    /// The remaining bytes and the remaining cost of each unread event.
+    events: VecDeque<(u64, u64)>,
+    delivered_bytes: u64,
+    read_bytes: u64,
+}
+
+impl Stream {
+    fn push_event(&mut self, event_bytes: u64, cost: u64) {
+        self.events.push_back((event_bytes, cost));
+        self.delivered_bytes += event_bytes;
+    }
+
+    /// Reads events with a cost of up to `max_cost`, and at most to `max_offset`.
+    fn read_events(&mut self, mut max_cost: u64, max_offset: u64) {
+        while let Some((event_bytes, cost)) = self.events.front_mut() {
+            let spent_cost =
+                max_cost.min(*cost).min((max_offset - self.read_bytes).min(*event_bytes) * *cost / *event_bytes);
+            let byte_count = *event_bytes * spent_cost / *cost;
+            self.read_bytes += byte_count;
+            max_cost -= spent_cost;
+            *event_bytes -= byte_count;
+            *cost -= spent_cost;
+            if *cost > 0 {
+                return;
+            }
+            self.events.pop_front();
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Scenario {
+    views: Views,
     limit_bytes: u64,
     reader_bytes_per_step: u64,
     /// The events of an outage arrive at its end.
@@ -50,6 +96,7 @@ impl Scenario {
         let random = &mut fastrand::Rng::with_seed(seed);
         let limit_bytes = 10_000 << random.u32(..8);
         Self {
+            views: Views::default(),
             limit_bytes,
             reader_bytes_per_step: GROUP_BYTES_PER_STEP * random.u64(reader_percent) / 100,
             outages: Recurrence::draw_recurrence(random, 0.9),
@@ -66,38 +113,84 @@ impl Scenario {
         self.steady_delay + self.outages.length + 2 * self.pauses.length
     }
 
+    /// Adds up to 8,192 state views at each of up to three changes of state.
+    fn add_views(mut self, seed: u64) -> Self {
+        let random = &mut fastrand::Rng::with_seed(!seed);
+        let (view_count, view_bytes) = (1 << random.u32(..14), 50 << random.u32(..8));
+        // The reader's time is proportional to the events or to their bytes.
+        let view_cost = if random.bool() { GROUP_BYTES_PER_STEP } else { view_bytes };
+        let steps = (0..random.u32(1..=3)).map(|_| random.u64(..60 * STEPS_PER_SECOND)).collect();
+        self.views = Views { steps, view_count, view_bytes, view_cost };
+        self
+    }
+
     /// Returns the unread bytes at the disconnect, if there is one within `step_count`.
     fn run_until_disconnect(&self, step_count: u64) -> Option<u64> {
         let mut clock = DeliveryClock::default();
-        let mut lag = ReaderLag::new(clock);
-        let (mut delivered_steps, mut taken_bytes, mut read_bytes, mut delay_end) = (0, 0, 0, 0);
+        let (mut lag, mut credit, mut stream) = (ReaderLag::new(clock), ViewCredit::default(), Stream::default());
+        let (mut delivered_steps, mut taken_bytes, mut delay_end, mut view_delay_end) = (0, 0, 0, 0);
         for step in 0..step_count {
             if self.pauses.measure_age(step).is_some() {
                 clock.paused_time += STEP;
-                read_bytes = u64::min(taken_bytes, read_bytes + self.reader_bytes_per_step);
+                stream.read_events(self.reader_bytes_per_step, taken_bytes);
                 continue;
             }
             clock.running_time += STEP;
             if self.outages.measure_age(step).is_none() {
                 delay_end = delay_end.max(2 * step - delivered_steps);
-                delivered_steps = step.saturating_sub(self.steady_delay);
+                while delivered_steps < step.saturating_sub(self.steady_delay) {
+                    if self.views.steps.contains(&delivered_steps) {
+                        view_delay_end = step + 5 * STEPS_PER_SECOND;
+                        for _ in 0..self.views.view_count {
+                            stream.push_event(self.views.view_bytes, self.views.view_cost);
+                            credit.record_event(self.views.view_bytes, true);
+                        }
+                    }
+                    stream.push_event(GROUP_BYTES_PER_STEP, GROUP_BYTES_PER_STEP);
+                    credit.record_event(GROUP_BYTES_PER_STEP, false);
+                    delivered_steps += 1;
+                }
             }
-            clock.delay = STEP * delay_end.saturating_sub(step) as u32;
-            let delivered_bytes = delivered_steps * GROUP_BYTES_PER_STEP;
-            read_bytes = delivered_bytes.min(read_bytes + self.reader_bytes_per_step);
+            clock.delay = STEP * (delay_end.saturating_sub(step) + view_delay_end.saturating_sub(step)) as u32;
+            let delivered_bytes = stream.delivered_bytes;
+            stream.read_events(self.reader_bytes_per_step, delivered_bytes);
             let read_ahead_bytes = if step % self.read_ahead_interval == 0 { self.read_ahead_bytes } else { 0 };
-            taken_bytes = (read_bytes + read_ahead_bytes).clamp(taken_bytes, delivered_bytes);
+            taken_bytes = (stream.read_bytes + read_ahead_bytes).clamp(taken_bytes, delivered_bytes);
             if self.is_checked_at_delivery || clock.running_time.subsec_millis() == 0 {
                 let unread_bytes = delivered_bytes - taken_bytes;
-                let is_over_limit = unread_bytes > self.limit_bytes;
-                let backlog = Backlog { delivered_bytes, unread_bytes, is_over_limit, awaits_reader: unread_bytes > 0 };
+                let backlog = Backlog {
+                    delivered_bytes,
+                    unread_bytes,
+                    credit,
+                    is_over_limit: unread_bytes > self.limit_bytes,
+                    awaits_reader: unread_bytes > 0,
+                };
                 match check_reader_lag(lag, clock, backlog) {
                     Ok(next_lag) => lag = next_lag,
                     Err(SlowReader) => return Some(unread_bytes),
                 }
+                credit = lag.get_credit();
             }
         }
         None
+    }
+}
+
+#[test]
+fn faster_reader_is_never_disconnected_by_state_views() {
+    // In seed 3420, further views arrive just before the credit for earlier ones would end.
+    for seed in (0..SEED_COUNT).chain([3420]) {
+        let scenario = Scenario::draw_scenario(seed, 105..=200).add_views(seed);
+        assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
+    }
+}
+
+#[test]
+fn slower_reader_is_disconnected_after_state_views() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::draw_scenario(seed, 0..=80).add_views(seed);
+        scenario.pauses.length = 0;
+        assert!(scenario.run_until_disconnect(100_000 * STEPS_PER_SECOND).is_some(), "seed = {seed}, {scenario:?}");
     }
 }
 
@@ -109,6 +202,22 @@ fn reader_that_is_as_fast_as_its_groups_is_never_disconnected() {
         scenario.read_ahead_bytes *= u64::from(scenario.pauses.length == 0);
         assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
     }
+}
+
+/// Bug 2152: the daemon pauses for 0.36 s of every 30 s.
+#[test]
+#[should_panic(expected = "the reader is disconnected")]
+fn reader_with_exactly_the_rate_of_its_groups_and_a_read_ahead_stays_through_pauses() {
+    let scenario = Scenario::draw_scenario(1986, 100..=100);
+    assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
+}
+
+/// Bug 2152: the library takes all views before the next check, and then nothing for 16 s.
+#[test]
+#[should_panic(expected = "the reader is disconnected")]
+fn faster_reader_that_takes_nothing_after_its_read_ahead_of_state_views_stays() {
+    let scenario = Scenario::draw_scenario(19344, 105..=200).add_views(19344);
+    assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
 }
 
 #[test]
@@ -150,8 +259,13 @@ fn measure_stall_until_disconnect(healthy_s: u64, awaits_reader: bool) -> Option
         let delay = Duration::from_secs(if now_s == 0 { 20 } else { 0 });
         let clock = DeliveryClock { running_time: Duration::from_secs(now_s), paused_time: Duration::ZERO, delay };
         let unread_bytes = (now_s + 1).saturating_sub(healthy_s);
-        let backlog =
-            Backlog { delivered_bytes: now_s + 1, unread_bytes, is_over_limit: unread_bytes > 0, awaits_reader };
+        let backlog = Backlog {
+            delivered_bytes: now_s + 1,
+            unread_bytes,
+            credit: ViewCredit::default(),
+            is_over_limit: unread_bytes > 0,
+            awaits_reader,
+        };
         let Ok(next_lag) = check_reader_lag(lag, clock, backlog) else { return Some(now_s - healthy_s) };
         lag = next_lag;
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ordercast::{Error, Transport};
 use ordercast_core::status::{Event, RemovalReason, State, SuspensionReason};
+use ordercast_wire::event::{Member, Members, View, ViewCause};
 
 use super::fixture::*;
 use crate::clients::ClientLimits;
@@ -166,6 +167,98 @@ fn report_that_follows_the_first_delayed_events_covers_them() {
         fixture.run_iterations(SECOND * 9 / 10);
         fixture.clients.report_send_delay(ORIGIN_NAME, 7 * SECOND);
         assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 7, "transport = {transport}");
+    }
+}
+
+/// Delivers `view_count` views that each list `member_count` members.
+fn deliver_views(fixture: &mut Fixture, reader: &Reader, cause: ViewCause, view_count: u64, member_count: u64) {
+    let mut members = Vec::new();
+    (0..member_count).for_each(|connection_id| {
+        Member { connection_id, is_suspended: false, name: "client@other" }.write(&mut members)
+    });
+    let (changed, snapshot) = (Members(&members), Members::default());
+    for position in 1..=view_count {
+        let mut frame = Vec::new();
+        View { position, generation: 1, cause, group: "g", changed, snapshot }.write(&mut frame);
+        fixture.clients.deliver_frame(reader.key, &frame);
+    }
+}
+
+/// Bugs 1101 and 2181. One reader takes nothing, and the other needs 40 s for the views.
+#[test]
+fn views_are_a_catch_up_only_if_the_state_of_a_daemon_causes_them() {
+    use ViewCause::*;
+    for transport in TRANSPORTS {
+        for cause in [Suspended, Resumed, DaemonStopped, DaemonFailed, Join, Leave] {
+            let is_state_view = !matches!(cause, Join | Leave);
+            let mut fixture = create_fixture(MIB, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 2);
+            if is_state_view {
+                report_state_change(&mut fixture, 0);
+            }
+            readers.iter().for_each(|reader| deliver_views(&mut fixture, reader, cause, 4000, 100));
+            let mut view_count = 0;
+            for index in 1..=410 {
+                fixture.run_iterations(SECOND / 10);
+                view_count += (0..10).filter(|_| matches!(readers[1].connection.try_receive(), Ok(Some(_)))).count();
+                let expected_states = match index {
+                    50 => [is_state_view; 2],
+                    70 => [false, is_state_view],
+                    _ => continue,
+                };
+                assert_eq!(list_states(&fixture, &readers), expected_states, "{transport}, {cause:?}, index = {index}");
+            }
+            assert_eq!(view_count == 4000, is_state_view, "{transport}, {cause:?}, view_count = {view_count}");
+        }
+    }
+}
+
+/// The reader takes 10 views of 2 kB per second, so it needs over 20 s to empty its socket.
+#[test]
+fn state_views_evict_no_reader_that_takes_a_part_of_its_socket_buffer() {
+    let mut fixture = create_fixture(MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    report_state_change(&mut fixture, 0);
+    deliver_views(&mut fixture, &readers[0], ViewCause::Suspended, 1000, 100);
+    for index in 0..1000 {
+        fixture.run_iterations(SECOND / 10);
+        assert!(matches!(readers[0].connection.try_receive(), Ok(Some(_))), "index = {index}");
+    }
+}
+
+/// Bug 2151. The group has 200 kB/s, and the daemon runs for 2 s of every 7 s. Version 0.2.0 needed two such periods.
+#[test]
+#[should_panic(expected = "the stalled reader is still connected")]
+fn stalled_reader_is_evicted_within_three_long_pauses_of_its_daemon() {
+    let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    for _ in 0..3 {
+        fixture.pause_daemon(5 * SECOND);
+        fixture.report_lag(5 * SECOND);
+        fixture.deliver_messages(&mut readers, 20_000, 1_400_000);
+        fixture.resume_daemon();
+        (0..10).for_each(|_| fixture.run_iterations(SECOND / 5));
+    }
+    assert!(!fixture.is_connected(&readers[0]), "the stalled reader is still connected");
+}
+
+/// Bug 2181. The group has 50 messages of 40 kB per second. The reader takes 100 events per second, and a view has 2 kB.
+#[test]
+fn messages_that_wait_behind_state_views_evict_no_fast_reader() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        report_state_change(&mut fixture, 0);
+        deliver_views(&mut fixture, &readers[0], ViewCause::Suspended, 1500, 100);
+        for index in 0..500 {
+            fixture.deliver_messages(&mut readers, 40_000, 200_000);
+            for _ in 0..10 {
+                fixture.run_iterations(SECOND / 100);
+                readers[0].receive_messages(1).unwrap_or_else(|error| panic!("{transport}, index = {index}: {error}"));
+            }
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+        assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 1, "the credit outlasts the backlog");
     }
 }
 
@@ -425,7 +518,7 @@ fn repeated_delays_exempt_only_the_readers_that_are_faster_than_their_group() {
     for (transport, is_suspended) in TRANSPORTS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
         let mut fixture = create_fixture(MIB, 512 * MIB);
         let mut readers = fixture.connect_readers(transport, 3);
-        fixture.clients.report_send_delay(ORIGIN_NAME, 4 * SECOND);
+        fixture.clients.report_send_delay(ORIGIN_NAME, if is_suspended { Duration::ZERO } else { 4 * SECOND });
         for _ in 0..15 {
             if is_suspended {
                 (0..2).for_each(|index| report_state_change(&mut fixture, index));
