@@ -51,7 +51,8 @@ pub(crate) struct PayloadExchange {
     /// Joins the fragments of messages that their origins submit again although they are ordered.
     duplicate_splitter: Splitter,
     /// The payloads that have just arrived for a backup, each with its position and the replicas to push it to.
-    forwarded: Vec<(PayloadId, u64, Recipients)>,
+    /// One that has arrived after its item has its bytes here, because it may not be stored.
+    forwarded: Vec<(PayloadId, u64, Recipients, Option<Vec<u8>>)>,
     /// This daemon's slot, once the applied log lists it as a replica.
     slot: Option<Slot>,
     replacement: Replacement,
@@ -143,7 +144,8 @@ impl PayloadExchange {
         links.receive_messages(context, |context, link, message| match message {
             LinkMessage::Payload { id, position, recipients, bytes } => {
                 if !recipients.is_empty() {
-                    forwarded.push((id, position, recipients));
+                    let is_late = sequencer.is_some_and(|sequencer| !sequencer.can_order_payload(id, position));
+                    forwarded.push((id, position, recipients, is_late.then(|| bytes.to_vec())));
                 }
                 match position {
                     0 => link.answered_at = context.now,
@@ -179,8 +181,9 @@ impl PayloadExchange {
             LinkMessage::Absent(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, true),
             LinkMessage::Deferred(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, false),
         });
-        for (id, position, recipients) in forwarded.drain(..) {
-            if let (Some(sequencer), Some(bytes)) = (sequencer, store.get_payload(id)) {
+        for (id, position, recipients, late_bytes) in forwarded.drain(..) {
+            if let (Some(sequencer), Some(bytes)) = (sequencer, late_bytes.as_deref().or_else(|| store.get_payload(id)))
+            {
                 links.push_payload(sequencer, (id, position), bytes, recipients.into_iter());
             }
         }

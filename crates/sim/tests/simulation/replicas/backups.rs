@@ -116,6 +116,22 @@ fn silent_backup_delays_no_descriptor_and_causes_no_fetch() {
     recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 2));
 }
 
+/// Bug 2130. The backup gets the batch after the item, and answers before it counts as late.
+#[test]
+fn backup_pushes_a_payload_that_it_gets_after_the_position() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, late_host) = (cluster.sender, cluster.holders[1]);
+    let hosts = Vec::from_iter(cluster.followers.iter().copied().filter(|&host| host != late_host));
+    let recipients = Vec::from_iter(hosts.iter().map(|&host| cluster.add_recipient(host)));
+    cluster.impair_links(LinkRule::impair_inbound(&[late_host], LINK, build_delay(4 * MILLISECOND)));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.get_counters(sender.upstream).backup_bypass_count, 0);
+    assert_eq!(hosts.iter().map(|&host| cluster.get_counters(host).payload_fetch_count).sum::<u64>(), 0);
+    let outcome = cluster.finish_run();
+    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 1));
+}
+
 #[test]
 fn upstreams_use_few_fixed_sets_of_holders() {
     let mut cluster = ReplicaCluster::start_default();

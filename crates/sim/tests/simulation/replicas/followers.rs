@@ -64,19 +64,31 @@ fn follower_without_a_feed_is_replaced_and_its_leaves_are_not_suspended() {
     }
 }
 
-/// The follower acknowledges its feed, but no datagram with a report reaches its feeder.
-#[test]
-fn follower_without_reports_is_demoted() {
+/// Drops what a follower sends to the members and `filter` matches, and expects a demotion that `is_expected` accepts.
+fn expect_demotion_after_loss(filter: Filter, is_expected: fn(DemotionReason) -> bool) {
     let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
     let follower = cluster.sender.upstream;
     for member in cluster.ring.clone() {
-        cluster.impair_links(LinkRule::impair_pair(follower, member, Filter::KindLargerThan("FeedUp", 80), BLOCKED));
+        cluster.impair_links(LinkRule::impair_pair(follower, member, filter, BLOCKED));
     }
     cluster.run_for(SECOND);
-    let outcome = cluster.finish_run();
-    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Unresponsive };
-    assert!(outcome.count_events(|event| *event == demotion) > 0);
+    let (outcome, name) = (cluster.finish_run(), get_host_name(follower));
+    let is_demotion =
+        |event: &Event| matches!(event, Event::Demotion { daemon, reason } if *daemon == name && is_expected(*reason));
+    assert!(outcome.count_events(is_demotion) > 0);
     outcome.assert_only_affected(&[]);
+}
+
+/// The follower acknowledges its feed, but no datagram with a report reaches its feeder.
+#[test]
+fn follower_without_reports_is_demoted() {
+    expect_demotion_after_loss(Filter::KindLargerThan("FeedUp", 80), |reason| reason == DemotionReason::Unresponsive);
+}
+
+/// Its pings to the members are lost too, so it can count as slow first.
+#[test]
+fn follower_that_reaches_the_members_only_with_short_datagrams_is_demoted() {
+    expect_demotion_after_loss(Filter::LargerThan(80), |_| true);
 }
 
 /// The follower answers and reports, but gets the log more slowly than the ring commits it.
