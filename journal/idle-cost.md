@@ -31,6 +31,17 @@ Periodic records wait for their member's next entry, for up to 50 ms. Under load
 | One urgent round in 50 ms, and deferred records | 700 | 55,300 | 2.5 |
 | One in 0.5 s | 700 | 49,700 | 2.35 |
 
+The host model has no other load. With `cloud` hosts 50 µs apart, the cluster's batches fell from 123,000 to 54,000 per second, and its daemons' cores from 4.0 to about 1.8. By that ratio, 32 real cores would use about 3.6 instead of 8, and the target is 2.
+
+| What remains, per second | Possible remedy |
+| --- | --- |
+| About 14,000 tokens and their acknowledgements. An entry keeps the token moving for about 17 hops | The leader could hold it at its first idle visit, if every member asked for it whenever nothing is uncommitted |
+| About 8,000 pings and replies | Fewer would find a slow replica later |
+| 8,400 batches of the feeds, and 3,900 of entries | None: every replica gets every entry |
+
+**Wrong guess: that acknowledgements only free memory** unless a safe message, a round or a suspended daemon waits. They also complete the witnessing of hosts, and `daemon_of_a_replaced_generation_restores_the_quorum_of_the_next` failed.
+None is deferred now until all daemons have acknowledged the last change of the cluster.
+
 ## A bug that this exposed
 
 A digest report now often shares an entry with a message, as it always did under load. If that report showed a replica that it had diverged, the replica still sent the message to its leaves, with a position that omitted the views of its own removal.

@@ -59,6 +59,10 @@ Streams therefore keep their shared clock, and only feeds and links follow their
 
 **An interval of half the shortest round trip even without a queue** changed nothing on `cloud` hosts, and was not kept.
 
+**A faulty path has the most samples.** A leaf with random delays of up to 80 ms sent so many requests for repairs that it moved the percentile too. Each channel now gives one sample in 2 ms.
+
+**Ring members answered most pings,** 1,330 per second each at the full load, because a replica keeps its peers and the members exist first. Above 36 followers, only followers are peers.
+
 ## Not built
 
 - A backup's answer could wait for that link's next batch. By calculation that saves as many batches as a doubled interval, and adds as much delay.

@@ -18,6 +18,8 @@ use crate::transport::context::Context;
 use crate::transport::recent_rounds::RecentRounds;
 
 const PEER_COUNT: usize = 3;
+/// With more followers, no ring member is a peer. The members are the first replicas, so they would answer most pings.
+const MAX_MEMBER_PINGER_COUNT: u32 = 36;
 /// The rounds from which the lateness derives.
 const WINDOW_ROUND_COUNT: usize = 70;
 /// The worst run of this many rounds does not count, so that a single stall or outage makes no replica late.
@@ -182,11 +184,15 @@ impl LatenessMeter {
 
     /// Replaces the peers that are no longer replicas. A ping within one host would pass no link.
     fn select_peers(&mut self, context: &mut Context, sequencer: &Sequencer) {
-        let is_replica = |peer: &Peer| {
-            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.all.contains(slot))
+        let replicas = &sequencer.replicas;
+        let slots = if replicas.followers.count_slots() > MAX_MEMBER_PINGER_COUNT {
+            &replicas.followers
+        } else {
+            &replicas.all
         };
+        let is_replica = |peer: &Peer| sequencer.find_slot(peer.incarnation).is_some_and(|slot| slots.contains(slot));
         let own_address = context.config.address;
-        let identities = || sequencer.replicas.all.iterate_slots().map(|slot| &sequencer.get_daemon(slot).identity);
+        let identities = || slots.iterate_slots().map(|slot| &sequencer.get_daemon(slot).identity);
         let has_other_host = identities().any(|identity| identity.address.ip() != own_address.ip());
         let is_eligible = |peer: &Peer| {
             is_replica(peer) && peer.address != own_address && (peer.address.ip() != own_address.ip()) == has_other_host
