@@ -37,6 +37,7 @@ mod membership_failures;
 mod network_failures;
 mod omitted_pauses;
 mod open_bugs;
+mod policers;
 mod quorum_lease;
 mod random_delays;
 mod record_forwarding;
