@@ -59,6 +59,14 @@ fn wait_until_replicas_match(simulation: &mut Simulation, timeout: Duration, is_
     println!("the roles have moved after {duration:.1?}");
 }
 
+/// An exchange that a respread undoes would be repeated.
+fn run_until_ring_is_stable(simulation: &mut Simulation) {
+    simulation.run_for(2 * SECOND);
+    let ring_epoch = simulation.cluster.get_status(0).ring_epoch;
+    simulation.run_for(8 * SECOND);
+    assert_eq!(simulation.cluster.get_status(0).ring_epoch, ring_epoch);
+}
+
 fn list_demoted_hosts(outcome: &Outcome) -> BTreeSet<HostIndex> {
     let names = outcome.list_events().filter_map(|reported| match &reported.event {
         Event::Demotion { daemon, .. } => Some(parse_host_name(daemon)),
@@ -125,7 +133,7 @@ fn exchanges_subside_if_the_speeds_keep_changing() {
 #[test]
 fn slow_zone_keeps_its_share_of_the_roles() {
     let mut simulation = start_cluster(build_parameters(3), |host| host % 3 != 0);
-    simulation.run_for(8 * SECOND);
+    run_until_ring_is_stable(&mut simulation);
     let (ring, replicas) = (simulation.cluster.list_ring_members(), list_replicas(&simulation.cluster));
     assert_eq!(ring.iter().filter(|&host| host % 3 == 0).count(), 1, "ring = {ring:?}");
     assert!(replicas.iter().filter(|&host| host % 3 == 0).count() >= REPLICA_COUNT / 3, "replicas = {replicas:?}");
@@ -139,10 +147,7 @@ fn ring_without_labels_keeps_its_spread() {
         (parameters.host_count, parameters.configured_host_count) = (host_count, host_count);
         let is_fast = |host| (1..host_count * 2 / 5).contains(&host) || host == host_count - 2;
         let mut simulation = start_cluster(parameters, is_fast);
-        simulation.run_for(8 * SECOND);
-        let ring_epoch = simulation.cluster.get_status(0).ring_epoch;
-        simulation.run_for(4 * SECOND);
-        assert_eq!(simulation.cluster.get_status(0).ring_epoch, ring_epoch);
+        run_until_ring_is_stable(&mut simulation);
         let mut ring = simulation.cluster.list_ring_members();
         ring.sort_unstable();
         assert!(ring.windows(2).all(|pair| 100 * (pair[1] - pair[0]) >= 45 * host_count), "ring = {ring:?}");
