@@ -264,7 +264,7 @@ pub(crate) enum ControlRecord {
     SettleSpread {
         host_count: usize,
     },
-    /// These followers have no leaves from now on, and relay no log.
+    /// These followers have no leaves from now on, and get no further feed to relay.
     SetWeakFollowers(DaemonSet),
     /// Ends the wait for further votes on the previous generation's tail.
     ProposeTail,

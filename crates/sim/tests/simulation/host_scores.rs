@@ -16,7 +16,7 @@ const RING_SIZE: usize = 3;
 /// The members feed 12 followers, of which 5 relay to one more each.
 const REPLICA_COUNT: usize = 20;
 const FAST_TIME: Duration = Duration::from_micros(5);
-const SLOW_TIME: Duration = Duration::from_micros(10);
+const SLOW_TIME: Duration = Duration::from_micros(15);
 
 fn build_parameters(failure_domain_count: usize) -> Parameters {
     let mut parameters = Parameters { failure_domain_count, ..build_ring_parameters(HOST_COUNT, RING_SIZE) };
@@ -95,7 +95,7 @@ fn roles_start_on_the_fast_hosts() {
     wait_until_replicas_match(&mut simulation, 10 * SECOND, is_fast);
     let scores = simulation.cluster.iterate_nodes().map(|node| node.get_host_scores()).find(|each| !each.is_empty());
     for (name, score) in scores.unwrap() {
-        assert_eq!(score, if is_fast(parse_host_name(&name)) { 50 } else { 100 }, "the score of {name}");
+        assert_eq!(score, if is_fast(parse_host_name(&name)) { 33 } else { 100 }, "the score of {name}");
     }
 }
 
@@ -265,7 +265,10 @@ fn many_slow_followers_leave_together_and_no_healthy_one_leaves() {
 fn leaves_are_spread_over_all_followers() {
     let mut parameters = build_ring_parameters(HOST_COUNT + 30, 9);
     parameters.tuning.replica_count = Some(45);
-    let cluster = start_cluster(parameters, |_| true).cluster;
+    let mut simulation = start_cluster(parameters, |_| true);
+    // The last round's leaves learn of their upstreams after the followers are complete.
+    simulation.run_for(100 * MILLISECOND);
+    let cluster = simulation.cluster;
     let followers = cluster.list_hosts_with_role(Role::Replica);
     let leaf_counts = Vec::from_iter(followers.iter().map(|&follower| count_leaves(&cluster, follower)));
     assert!(leaf_counts.iter().filter(|&&count| count == 0).count() <= 2, "leaf_counts = {leaf_counts:?}");

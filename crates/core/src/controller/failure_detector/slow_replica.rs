@@ -67,10 +67,11 @@ struct Report {
     load_period: Range<Time>,
     /// A `send_rate` that it has had in that period without a queue, after a whole window of pings.
     steady_rate: Option<u32>,
-    /// The part of its score above half of the threshold.
+    /// The part of its score above the threshold, whatever its load explains, and since when there has been one.
     excess_lateness: u32,
-    /// Whether its score is above the threshold, whatever its load explains.
-    is_late: bool,
+    late_since: Option<Time>,
+    /// Whether that excess is large or has lasted.
+    needs_relief: bool,
     /// Since when the score has been above the threshold.
     excess_since: Option<Time>,
     is_slow: bool,
@@ -125,8 +126,8 @@ impl SlowReplicaDetector {
         self.reports.get(&slot).map_or(0, |report| report.excess_lateness)
     }
 
-    pub fn is_late(&self, slot: Slot) -> bool {
-        self.reports.get(&slot).is_some_and(|report| report.is_late)
+    pub fn needs_relief(&self, slot: Slot) -> bool {
+        self.reports.get(&slot).is_some_and(|report| report.needs_relief)
     }
 
     /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
@@ -172,24 +173,26 @@ impl SlowReplicaDetector {
                     report.record_unusual_load(context, tolerated_delay);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
-                report.excess_lateness = score.saturating_sub(threshold / 2);
-                report.is_late = score > threshold;
+                let marginal_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION);
+                let is_marginal = score < 2 * threshold;
+                report.excess_lateness = score.saturating_sub(threshold);
+                report.late_since = report.late_since.or(Some(context.now)).filter(|_| score > threshold);
+                report.needs_relief =
+                    !is_marginal || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
                 let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
                 let is_excessive =
                     score > threshold && !report.does_load_explain_delay(context, tolerated_delay, common_delay);
                 report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
-                let is_bottleneck = is_ring_busy && score > 3 * median_score;
+                let is_bottleneck = !is_follower && is_ring_busy && score > 3 * median_score;
                 let delay = Duration::from_micros(sustained.delay_us.into());
-                let min_duration = match is_follower {
-                    _ if is_lossy => Duration::ZERO,
+                let min_duration = match () {
+                    _ if is_lossy || is_bottleneck => Duration::ZERO,
+                    _ if is_marginal => marginal_duration,
                     // It first loses its leaves, and its next window of pings shows whether that has sufficed.
-                    true if delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
+                    _ if is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
                         context.get_duration(Timeouts::PING_WINDOW) * 3 / 2
-                    }
-                    false if !is_bottleneck && score < 2 * threshold => {
-                        context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION)
                     }
                     _ => Duration::ZERO,
                 };
@@ -214,7 +217,7 @@ impl SlowReplicaDetector {
         slow_replicas.sort_by_key(|&(score, ..)| std::cmp::Reverse(score));
         let describe_replica = |(_, slot, is_lossy)| {
             let peer = self.reports[&slot].lateness.best_peer.and_then(|peer| sequencer.find_slot(peer));
-            SlowReplica { slot, is_lossy, has_late_peers: peer.is_some_and(|peer| self.is_late(peer)) }
+            SlowReplica { slot, is_lossy, has_late_peers: peer.is_some_and(|peer| self.get_excess_lateness(peer) > 0) }
         };
         slow_replicas.into_iter().map(describe_replica).collect()
     }

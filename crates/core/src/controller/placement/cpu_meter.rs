@@ -14,9 +14,9 @@ const MAX_INITIAL_WORK_S: f64 = 2.0;
 const IDLE_CORE_COUNT: f64 = 0.2;
 /// A longer stall counts as this. It is a pause, which the failure detector handles.
 const MAX_STALL: Duration = Duration::from_millis(50);
-/// The stalls of this many samples count, without those of the worst few. A single event thus moves no role.
+/// The stalls of this many samples count, without those of the worst half. Only recurring ones thus move a role.
 const STALL_SAMPLE_COUNT: usize = 8;
-const IGNORED_STALL_SAMPLE_COUNT: usize = 2;
+const IGNORED_STALL_SAMPLE_COUNT: usize = 4;
 /// The leader receives about one report in this time, whatever the number of hosts.
 const REPORT_SPACING: Duration = Duration::from_millis(4);
 

@@ -18,9 +18,10 @@ use crate::base::failure_domains::count_by_domain;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
-/// The least ratio of a replica's score to that of its successor. A reformation delays every message, so it needs more.
-const MIN_FOLLOWER_GAIN: f64 = 1.3;
-const MIN_MEMBER_GAIN: f64 = 1.5;
+/// The least ratio of a replica's score to that of its successor: without clients, and with them. A reformation delays
+/// every message, so it needs more.
+const MIN_FOLLOWER_GAINS: [f64; 2] = [1.3, 1.5];
+const MIN_MEMBER_GAINS: [f64; 2] = [1.5, 1.8];
 /// The exchange of all replicas with one role adds 1 to that ratio. This is the time constant with which it fades.
 const EXTRA_GAIN_LIFETIME: Duration = Duration::from_secs(300);
 /// One step exchanges at most one in this many followers, or a minority of the ring.
@@ -32,24 +33,27 @@ const IDLE_RECOVERY_TIME: Duration = Duration::from_millis(50);
 
 /// The gain that an exchange in one role needs.
 struct RequiredGain {
-    min_gain: f64,
+    min_gains: [f64; 2],
+    has_clients: bool,
     extra_gain: f64,
     updated_at: Time,
 }
 
 impl RequiredGain {
-    fn new(min_gain: f64) -> Self {
-        Self { min_gain, extra_gain: 0.0, updated_at: Time(0) }
+    fn new(min_gains: [f64; 2]) -> Self {
+        Self { min_gains, has_clients: false, extra_gain: 0.0, updated_at: Time(0) }
     }
 
-    fn update_time(&mut self, now: Time) {
+    fn begin_step(&mut self, now: Time, sequencer: &Sequencer) {
+        self.has_clients = sequencer.has_client_groups();
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.extra_gain *= (-elapsed.div_duration_f64(EXTRA_GAIN_LIFETIME)).exp();
     }
 
     fn is_reached(&self, scores: &Scores, replica: Slot, successor: Slot) -> bool {
         let [replica_score, successor_score] = [replica, successor].map(|slot| f64::from(scores.get_score(slot)));
-        scores.has_report(successor) && replica_score > (self.min_gain + self.extra_gain) * successor_score
+        scores.has_report(successor)
+            && replica_score > (self.min_gains[usize::from(self.has_clients)] + self.extra_gain) * successor_score
     }
 
     fn record_exchange(&mut self, role_count: usize) {
@@ -69,7 +73,7 @@ pub(crate) struct Exchanges {
 
 impl Default for Exchanges {
     fn default() -> Self {
-        let [member_gain, follower_gain] = [MIN_MEMBER_GAIN, MIN_FOLLOWER_GAIN].map(RequiredGain::new);
+        let [member_gain, follower_gain] = [MIN_MEMBER_GAINS, MIN_FOLLOWER_GAINS].map(RequiredGain::new);
         Self { due_at: None, member_gain, follower_gain, ring_pairs: Vec::new() }
     }
 }
@@ -103,8 +107,8 @@ impl Exchanges {
             return Vec::new();
         }
         self.due_at = Some(now + STEP_INTERVAL);
-        self.member_gain.update_time(now);
-        self.follower_gain.update_time(now);
+        self.member_gain.begin_step(now, sequencer);
+        self.follower_gain.begin_step(now, sequencer);
         let is_candidate = |&slot: &Slot| {
             let daemon = sequencer.get_daemon(slot);
             sequencer.is_voter(slot)

@@ -31,6 +31,8 @@ use crate::transport::context::Context;
 const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
 /// Snapshots wait while all transfers together have this much in flight, which bounds the queue on the leader's link.
 const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+/// Likewise for new followers while there are clients. They are not urgent, and the token shares that queue.
+const FOLLOWER_IN_FLIGHT_BYTES: u64 = 128 << 10;
 /// Likewise while that queue is so long that retransmissions are limited.
 const LIMITED_IN_FLIGHT_BYTES: u64 = 16 << 10;
 /// Each member sends its entries to every learner, so the ring grows by at most this factor at a time.
@@ -169,7 +171,9 @@ impl Planner {
         // The request for the surplus is repeated until it is applied, and other scores would demote further followers.
         if surplus.is_empty() && self.scores.update_scores(context, sequencer, &self.slow_replicas) {
             let slots = self.scores.select_weak_followers(context.now, sequencer);
-            if !slots.iterate_slots().eq(sequencer.replicas.weak_followers.iterate_slots()) {
+            // A leaf that moves with a backlog needs a fetch for each payload, and the others have no room for it.
+            let is_overloaded = circulation.summary.is_some_and(|summary| summary.load.is_overloaded());
+            if !is_overloaded && !slots.iterate_slots().eq(sequencer.replicas.weak_followers.iterate_slots()) {
                 leader.control_records.queue_request(ControlRecord::SetWeakFollowers(slots));
             }
         }
@@ -436,7 +440,11 @@ impl Planner {
             self.snapshot_bytes += poll_export(context, ring, leader, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
-        let max_bytes = if context.is_retransmission_limited() { LIMITED_IN_FLIGHT_BYTES } else { MAX_IN_FLIGHT_BYTES };
+        let max_bytes = match () {
+            _ if context.is_retransmission_limited() => LIMITED_IN_FLIGHT_BYTES,
+            _ if self.is_adding_followers && leader.sequencer.has_client_groups() => FOLLOWER_IN_FLIGHT_BYTES,
+            _ => MAX_IN_FLIGHT_BYTES,
+        };
         for transfer in &mut self.transfers {
             // The token shares the queue, so a longer delay than its timeout is that of the learner's path.
             transfer.channel.sender.reports_queue_delay = ring.get_member_count() == 1

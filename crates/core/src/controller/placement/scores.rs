@@ -24,8 +24,8 @@ const MEDIAN_SCORE: f64 = 100.0;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Steal time comes in stalls, so it raises the highest latencies more than a slower core does.
 const STEAL_WEIGHT: f64 = 2.0;
-/// This [`CpuMetrics::stall_us`] adds [`MEDIAN_SCORE`].
-const TOLERATED_STALL_US: f64 = 1000.0;
+/// A replica's own work causes this [`CpuMetrics::stall_us`]. As much again adds [`MEDIAN_SCORE`].
+const TOLERATED_STALL_US: u32 = 1500;
 /// Up to this multiple of the role's median is usual.
 const USUAL_FACTOR: u32 = 2;
 /// The time constants of the lateness. Only a role shows it, so a leaf's fades slowly.
@@ -34,7 +34,7 @@ const LEAF_LATENESS_TIME: Duration = Duration::from_secs(120);
 /// With this limit, a burst of under 1 s costs no role.
 const MAX_LATENESS: u32 = 150;
 /// A follower is *weak* while its pings are late, or its score is this percentage of the followers' median.
-const WEAK_SCORE_PERCENT: u64 = 175;
+const WEAK_SCORE_PERCENT: u64 = 200;
 /// It stays weak for this long, because a lower load is no proof that it could carry a higher one.
 const WEAKNESS_LIFETIME: Duration = Duration::from_secs(120);
 /// At most one in this many followers is weak. The others would become weak too.
@@ -45,7 +45,8 @@ struct Entry {
     incarnation: u64,
     metrics: Option<CpuMetrics>,
     lateness: f64,
-    weak_until: Time,
+    /// When it was last found weak.
+    weak_at: Option<Time>,
     score: Option<u32>,
 }
 
@@ -109,8 +110,8 @@ impl Scores {
         for (&slot, entry) in &mut self.entries {
             let has_high_score =
                 100 * u64::from(entry.score.unwrap_or(0)) > WEAK_SCORE_PERCENT * u64::from(median_score);
-            if followers.contains(slot) && (has_high_score || slow_replicas.is_late(slot)) {
-                entry.weak_until = context.now + WEAKNESS_LIFETIME;
+            if followers.contains(slot) && (has_high_score || slow_replicas.needs_relief(slot)) {
+                entry.weak_at = Some(context.now);
             }
         }
         true
@@ -130,7 +131,7 @@ impl Scores {
             })
         };
         let usual_run_queues = compute_usual_values(|metrics| metrics.run_queue_permille);
-        let usual_stalls = compute_usual_values(|metrics| metrics.stall_us);
+        let usual_stalls = compute_usual_values(|metrics| metrics.stall_us).map(|usual| usual.max(TOLERATED_STALL_US));
         let compute_slowness = |&(is_replica, metrics): &(bool, CpuMetrics)| {
             let run_queue = metrics.run_queue_permille.saturating_sub(usual_run_queues[usize::from(is_replica)]);
             let wait_permille = STEAL_WEIGHT * f64::from(metrics.steal_permille) + f64::from(run_queue);
@@ -140,16 +141,20 @@ impl Scores {
         for (&slot, entry) in &mut self.entries {
             let cpu_ratio = reports.get(&get_host(slot)).map_or(1.0, |report @ &(is_replica, metrics)| {
                 let stall_us = metrics.stall_us.saturating_sub(usual_stalls[usize::from(is_replica)]);
-                f64::from(compute_slowness(report)) / median_slowness + f64::from(stall_us) / TOLERATED_STALL_US
+                f64::from(compute_slowness(report)) / median_slowness
+                    + f64::from(stall_us) / f64::from(TOLERATED_STALL_US)
             });
             entry.score = Some((MEDIAN_SCORE * cpu_ratio + entry.lateness) as u32);
         }
     }
 
-    /// Returns the followers that are to have no leaf and to relay no log. If too many are weak, the present ones come first.
+    /// Returns the followers that are to have no leaf. If too many are weak, the present ones come first.
     pub(super) fn select_weak_followers(&self, now: Time, sequencer: &Sequencer) -> DaemonSet {
         let followers = &sequencer.replicas.followers;
-        let is_weak = |slot: &Slot| self.entries.get(slot).is_some_and(|entry| now < entry.weak_until);
+        let is_weak = |slot: &Slot| {
+            let lifetime = WEAKNESS_LIFETIME * u32::from(sequencer.replicas.weak_followers.contains(*slot));
+            self.entries.get(slot).and_then(|entry| entry.weak_at).is_some_and(|weak_at| now <= weak_at + lifetime)
+        };
         let mut slots = Vec::from_iter(followers.iterate_slots().filter(is_weak));
         slots.sort_by_key(|&slot| (sequencer.replicas.weak_followers.contains(slot), self.get_score(slot)));
         slots.into_iter().rev().take(followers.count_slots() as usize / WEAK_FOLLOWER_DIVISOR).collect()

@@ -30,7 +30,7 @@ pub(crate) struct Feed {
 pub(crate) struct Replicas {
     /// The replicas outside the ring. None is suspended.
     pub followers: DaemonSet,
-    /// Those that the leader has found too weak for leaves and for relaying the log.
+    /// Those that the leader has found too weak for leaves, and for further feeds.
     pub weak_followers: DaemonSet,
     /// The followers and the ring members.
     pub all: DaemonSet,
@@ -140,17 +140,12 @@ impl Sequencer {
         }
         let is_direct = |members: &[(u64, Vec<Slot>)], slot| members.iter().any(|(_, fed)| fed.contains(&slot));
         let count_fed = |sequencer: &Self, slot| list_fed(sequencer, get_incarnation(sequencer, slot)).len();
-        // A weak relay leaves its member's feed to one of its followers.
-        for (_, fed) in &mut members {
-            fed.retain(|&slot| !weak_followers.contains(slot) || count_fed(self, slot) == 0);
-        }
         // Followers that feed others come first, because they need a member.
         let mut others = Vec::from_iter(followers.iter().copied().filter(|&slot| !is_direct(&members, slot)));
-        others.sort_by_cached_key(|&slot| (weak_followers.contains(slot), count_fed(self, slot) == 0));
+        others.sort_by_cached_key(|&slot| (count_fed(self, slot) == 0, weak_followers.contains(slot)));
         for slot in others {
             let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
-            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder) && !weak_followers.contains(feeder))
-            {
+            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
                 continue;
             }
             let relays = members.iter().flat_map(|(_, fed)| fed.iter().copied());

@@ -234,11 +234,12 @@ impl Sequencer {
         set_max_leaf_counts(&mut upstreams, leaf_count);
         let ring_domains: hashbrown::HashSet<_> =
             upstreams.iter().map(|upstream| upstream.failure_domain.clone()).collect();
-        // The replacement of one follower stays empty until it is needed, because filling it would not lower the highest load.
-        let excess_counts =
-            upstreams.iter().map(|upstream| upstream.leaves.len().saturating_sub(upstream.max_leaf_count));
+        // Once there are clients, a new follower stays empty until it is needed: filling it would delay the moved leaves,
+        // and would not lower the highest load. Before that, only the replacement of a single follower does.
+        let excess_counts = upstreams.iter().map(|each| each.leaves.len().saturating_sub(each.max_leaf_count));
         let max_share = upstreams.iter().map(|upstream| upstream.max_kept_count).max().unwrap_or(0);
-        let is_nearly_even = !self.replicas.followers.is_empty() && excess_counts.sum::<usize>() <= max_share;
+        let is_nearly_even = !self.replicas.followers.is_empty()
+            && (self.has_client_groups() || excess_counts.sum::<usize>() <= max_share);
         for upstream in &mut upstreams {
             // The first to move are those whose domain has another upstream.
             upstream.leaves.sort_by_key(|&slot| {
