@@ -19,6 +19,8 @@ struct ProgressTarget {
 #[derive(Default)]
 pub(crate) struct StalledMemberDetector {
     target: Option<ProgressTarget>,
+    /// The index of the member with the least progress, and since when it has had that.
+    last_member: Option<(u16, Time)>,
 }
 
 impl StalledMemberDetector {
@@ -45,6 +47,9 @@ impl StalledMemberDetector {
             due_hop: ring.known_hop.saturating_add(3 * ring.get_member_count() as u64),
         });
         let is_overdue = now >= target.due_at + transfer_time + search_time && ring.known_hop >= target.due_hop;
-        is_overdue.then_some(stalled_index.into())
+        // Under a common loss the members take turns at being last, and the search for one entry can be unlucky.
+        self.last_member.take_if(|&mut (index, _)| index != stalled_index);
+        let (_, last_since) = *self.last_member.get_or_insert((stalled_index, now));
+        (is_overdue && now - last_since >= search_time * 3 / 2).then_some(stalled_index.into())
     }
 }
