@@ -25,8 +25,9 @@ use crate::transport::context::Context;
 const STATE_CHUNK_BYTES: usize = 64 << 10;
 /// A part can be empty, so its size does not bound the items that a step examines.
 const MAX_STEP_ITEM_PART_COUNT: usize = 16;
-/// The export waits while every learner has this much of it left to load.
-const MAX_GROUP_BACKLOG_BYTES: usize = 1 << 20;
+/// The export waits while every learner has this much of it left to load. A snapshot waits behind it, and the learner
+/// must then repair the entries that have arrived meanwhile.
+const MAX_GROUP_BACKLOG_BYTES: usize = 512 << 10;
 
 /// The small part of the replicated state. A transfer reads the items from the live store, and gets the groups through
 /// [`poll_export`].
