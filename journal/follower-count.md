@@ -45,4 +45,8 @@ Fewer feeds relieve the members, but the relays then fall behind. Eight, which n
 ## The leaves
 
 With 150 replicas on `cloud`, the busiest follower sent 752 Mbit/s and the median one 338. Followers arrive in rounds, and each kept its share rounded up, with one feed for free. So the last round got no leaves.
-That tolerance was meant for the replacement of one follower, and now applies only while no more than one share is misplaced. A relayed feed counts as one leaf instead of one and a half: it is 65 Mbit/s out, and a leaf is 37 in and 37 out.
+That tolerance was meant for the replacement of one follower, and before there are clients it now applies only while no more than one share is misplaced. A relayed feed counts as one leaf instead of one and a half: it is 65 Mbit/s out, and a leaf is 37 in and 37 out.
+
+## On real hosts
+
+On 400 hosts with much steal time, 100 replicas accepted the whole load, and 140 refused 15% of it, in one run each. The second had lost 15 followers as lagging before the load began, so that may not be the effect of the number.

@@ -22,7 +22,7 @@ A leaf has to be compared with a follower that has seven times its work. So the 
 
 Dividing every input by its role's median was rejected on paper. After a selection the followers' median is better by construction, and the division would hide that: the worst follower would always look worse than the best leaf.
 
-A stall of length d in each period T delays a random input by d²/2T, so squares weigh the peaks without a threshold. The third worst of eight seconds counts, because a new follower's first page faults stall it for up to 350 ms, and its successor would have them too.
+A stall of length d in each period T delays a random input by d²/2T, so squares weigh the peaks without a threshold. The median of eight seconds counts, because a new follower's first page faults stall it for up to 350 ms, and its successor would have them too.
 The weight of 2 for steal time is a guess. No run on real hosts has compared it with the speed.
 
 ## What remains of the rule for slow replicas
@@ -47,6 +47,12 @@ An exchange may use the margin of a replacement, but only while 45% of the hosts
 **Wrong guess:** that shedding leaves is harmless, so it can start early. The first version did it at half of the pings' threshold, for up to a quarter of the followers.
 Near saturation (`measured`, 150,000 sends/s, the data path of 0.2.0) that limit was reached within 6 s, the median follower then sent 438 Mbit/s instead of about 330, and 9 were demoted as slow. It now needs the whole threshold, and takes an eighth at most.
 
+**Tried and dropped:** no demotion of a follower that sends at least the median while the cluster is overloaded. With equal links at twice their capacity it raised the mean rate of three seeds from 1,262, 1,577 and 1,616 to 1,321, 1,613 and 1,613 sends/s.
+But flow control slows a cluster to the rate of its weak uplinks, where those followers send the median too, so by that reasoning they would keep their roles.
+
+With `--weak-uplinks 0.25`, one demotion in each token timeout left the p99 above 1 s after 6 s. Slow followers now leave together: the rate was full after 2.3 s, and the p99 was 134 to 370 ms after 4.5 s. That run preceded the changes below, which delay the demotion of a marginal follower by 2 s.
+A follower whose best peer is late too waits for the others. No test fails without that exception: a run showed one such healthy follower among 17.
+
 The demotion also came before the relief could show in the pings, which span 0.7 s. A follower with a delay below 12.5 ms now has 1 s.
 
 ## Results
@@ -63,3 +69,26 @@ With 100 replicas and `cpu.pausing_share=0.1`, the others' p99 in quarters of a 
 A member was first exchanged for a gain of 1.3. That put a reformation into most runs, to replace a score of 95 with one of 67. It now needs 1.5.
 
 410 random runs of `campaign`, with its faults and its operations, passed with a temporary change that drew new speeds every second and allowed a step every 100 ms at a gain of 1.05.
+
+## On 400 real hosts
+
+One run of 20 s at 150,000 sends/s with 100 replicas, from the daemons' logs and a sample of `/proc/stat` each second. Steal time is in cores.
+
+| Role | Steal time: median, 90th percentile | Busy cores |
+| --- | --- | --- |
+| Ring member | 0.01, 0.12 | 1.2 |
+| Follower | 0.07, 0.21 | 1.3 |
+| Leaf | 0.14, 0.76 | 0.25 |
+
+So the selection works, and the past predicts well: the rank correlation of a leaf's steal ratio under load was 0.78 with that before the load, and 0.64 with its total since the boot. The fixed computation took 3.2 to 4.1 µs on eight tenths of the replicas, so steal time matters more than speed there.
+
+But the roles never settled: about 50 demotions and 5 reformations in 30 s. The model had shown none of the causes.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| 4 members and about 10 followers with little steal time were exchanged | Their own work stalled the event loop, for a `stall_us` of 800 to 3,000 | The first 1,500 do not count, and the median second counts instead of the third worst. Under load the gains are 1.5 and 1.8. Lateness counts above the threshold, and not above half of it |
+| 11 followers were slow, at 1.0 to 1.7 times the threshold. Two had much steal time, and three had been followers for a second | A delay above 12.5 ms demoted at once, and the threshold was about that | Below twice the threshold, a follower has the 2 s of a member |
+| 7 good followers were demoted as lagging during the initial joins | Probably the relief of weak relays, which moved their feeds. On these hosts the first packet to a new peer can take seconds. The logs do not show this | A weak relay keeps its feeds. No follower becomes weak in an overload, and new followers take no leaves from others once there are clients |
+| The leader sent 555 Mbit/s, and the other members 285 | Snapshots | Those for followers have 128 KiB in flight instead of 1 MiB |
+
+**Wrong guess:** that moving a leaf or a feed is cheap. These changes have run only in the simulator.
