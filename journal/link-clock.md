@@ -63,6 +63,19 @@ Streams therefore keep their shared clock, and only feeds and links follow their
 
 **Ring members answered most pings,** 1,330 per second each at the full load, because a replica keeps its peers and the members exist first. Above 36 followers, only followers are peers.
 
+## Result
+
+These have the full load on unchanged `measured` hosts with 100 replicas, and the other changes of the data path. Each cell has seeds 1 and 2.
+
+| Base interval of at most | Batches/s of a median follower | Of the busiest | Of a member | Agreed p50 / p99 | Safe p99 |
+| --- | --- | --- | --- | --- | --- |
+| 2 ms (chosen) | 4,857, 4,793 | 6,221, 6,189 | 4,695, 4,723 | 46 / 92, 45 / 85 | 157, 144 |
+| 2.7 ms | 4,248, 4,237 | 5,320, 5,364 | 4,353, 4,235 | 48 / 90, 49 / 95 | 148, 166 |
+
+The busiest follower misses the budget of 5,000 with both, and the longer interval gains no latency. A follower receives 4,600 batches/s, and a ring member 7,200, which is the next count to lower.
+
+With 60 real daemons, 24 replicas and 12,000 sends/s on 4 cores, no function of a build without link-time optimization had 3% of the samples, and the kernel had 22%. The path for sending and receiving was therefore left as it is.
+
 ## Not built
 
 - A backup's answer could wait for that link's next batch. By calculation that saves as many batches as a doubled interval, and adds as much delay.

@@ -13,7 +13,7 @@ The simulator ran 12 hosts at 2,000 sends/s, where a leaf uses 1,600 datagrams/s
 | 500, 50 | 71, 3 | 78, 3 | 62, 14 | 71, 10 |
 | 1,000, 50 | 54, 3 | 56, 5 | 77, 9 | 50, 6 |
 
-The follower became a leaf in each run. The cause of the 30% was not traced. No real policer was run.
+The follower became a leaf in each run. The cause of the 30% was not traced. No real policer was run. The table precedes the last correction below, after which only the six cases of `policers.rs` were repeated.
 
 ## Options
 
