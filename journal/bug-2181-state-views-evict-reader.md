@@ -17,7 +17,7 @@ A second checkpoint is set that far before the newest event, and its wait decide
 | Add the credit to the limit | Rejected on paper. With a delay at the same time, both the limit and the allowed lag are exceeded |
 | End the credit relative to its first view | Failed at seed 3420 of the property test: later views lost their credit with the earlier ones |
 
-A socket reports space only once it is nearly empty, so a reader below about 80 kB/s showed no read within 6 s. The daemon now tries a write before it disconnects a reader.
+**Wrong guess.** A socket reports space only once it is nearly empty, so a reader below about 80 kB/s seemed to show no read within 6 s, and a write before each disconnect was added. Its test passed without it, because each heartbeat already writes to the socket. It was removed.
 
 **Cost.** Each delivery checks the frame's type. A reader that stalls after its first read stays until it is behind by its credit, within the budget. Credits add up while changes of state recur and the reader has no time to keep up.
 

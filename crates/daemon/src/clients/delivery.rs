@@ -61,19 +61,10 @@ impl Clients {
 
     /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
     pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
-        if !self.is_slow_reader(key) {
-            return;
-        }
-        // A socket reports space only once it is nearly empty, but a write finds the space of any read.
-        self.flush_socket(key);
-        if !self.connections[key].output.is_closed() && self.is_slow_reader(key) {
+        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
+        if *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err() {
             self.evict_slow_reader(key, "receive_limit_bytes");
         }
-    }
-
-    fn is_slow_reader(&mut self, key: ClientKey) -> bool {
-        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
-        *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err()
     }
 
     /// Implements `Output::confirm_request`.
