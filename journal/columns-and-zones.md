@@ -20,4 +20,4 @@ Without labels, the columns are contiguous parts of the address order, as before
 
 `load --preset cloud --few-groups --rate 60000`, with 3 zones, measured with the third option: the traffic between zones fell from 6,349 to 4,524 Mbit/s. The agreed p99 went from 15.5 to 15.2 ms.
 
-Four of a batch's five backups still cross a zone, about 1,500 Mbit/s. A chain through one backup in each zone would halve that, for one more hop. Much of the rest is the log, whose feeders are chosen without regard to zones.
+Four of a batch's five backups still cross a zone, about 1,500 Mbit/s. A chain through one backup in each zone would halve that, for one more hop. With the chosen option and the other changes of the data path, among them feeders in the follower's zone, the total is 2,691 Mbit/s.

@@ -36,6 +36,8 @@ Later, with [paced links](link-clock.md), 80,000 sends/s and stalls of up to 5 m
 
 Acknowledgements and reports used to start each of the feed's batches, so a released batch usually waited a second time. Now they mostly travel with the records.
 
+With paced links too, `delay-only` at 30,000 sends/s and seed 2 gives 21.0 / 25.6 ms for agreed messages, which is 10.5 hops at the median, and 39.3 / 44.8 ms for safe ones.
+
 ## Acknowledgements
 
 | Option | Result |
