@@ -26,7 +26,7 @@ These runs have the preset `measured`, 100 hosts with 24 replicas, and 200,000 s
 | --- | --- | --- | --- |
 | The two flags | 95,000 | 51,000 to 146,000 | 7,063 |
 | The lag of an eighth of the daemons | 107,000 | 94,000 to 120,000 | 10,792 |
-| A sixteenth (chosen) | 110,000 | 101,000 to 121,000 | 56 |
+| A sixteenth (chosen at first) | 110,000 | 101,000 to 121,000 | 56 |
 | A 32nd | 109,000 | 90,000 to 120,000 | 2,461 |
 | An eighth, and half the target delay | 111,000 | 94,000 to 126,000 | 1,774 |
 | An eighth, and the intake's own queue counts a quarter instead of half | 100,000 | 79,000 to 118,000 | 12,613 |
@@ -50,6 +50,20 @@ A ring without followers still stops at a delay of 50 ms. Its signal returns wit
 **Wrong guess:** that a steady queue is harmless. The flags had drained every link twice a second. With a standing queue, the fullest link's follower was demoted as slow, and then the next one, and each demotion added fetches and a snapshot.
 The sum of the delays counted that link's queue twice for its own intake, which then got less than its usual load while the others drained their backlogs.
 Half the target of 100 ms changed nothing here. Without the sum, 100 ms lengthened the queues of slow hosts, so it is now 75. Three times the increment, or counting a quarter of the own queue, brought the demotions back.
+
+## On 400 real hosts
+
+A run at 150,000 sends/s had hosts with far more steal time than the model. Records waited 1.4 s at the 99th percentile in their intakes, although the backups took 38 ms and the ordering 235. The daemons' own metrics showed three causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| One member's lag slowed every intake | With 140 replicas, one member was behind for 75% of the time, also at a fraction of the rate. Members feed the learners too | With followers, the second longest lag counts. The quantile is an eighth again, because one member feeds a ninth of the daemons |
+| A slow feed closed its follower's window | Its ordering took 250 to 300 ms while its backups answered in 10 to 50. Its own rate could not shorten that | The queue at the backups counts fully, and that until the position a quarter |
+| The initial joins | Commits took 1.2 s on several members, and 8 followers were demoted as lagging. A window of bytes admits thousands of joins | Their estimated deliveries occupy the window too, as on a ring without followers |
+
+**Wrong guess:** that a member's lag always follows the rate. These changes have not run on real hosts.
+In the model, with `cpu.steal_ratio=0.3`, `cpu.steal_spread=0.7` and `cpu.max_stall_us=150000`, one seed of 1.5 + 2 s had a mean wait in the intakes of 63 ms instead of 127, and an agreed p99 of 847 ms instead of 1,090.
+That run also had later changes of the roles, and 38,000 fetches/s instead of 14,000, with 17 demotions instead of 5.
 
 ## Fetches
 

@@ -10,7 +10,7 @@ use crate::controller::placement::{LeaderState, Planner, select_spare_host};
 use crate::controller::stop_coordinator::StopCoordinator;
 use crate::format::datagram::{Control, RingMessage};
 use crate::format::messages::item_recovery::ItemRequest;
-use crate::format::messages::load::Load;
+use crate::format::messages::load::{Load, QueueDelay};
 use crate::format::messages::log::AckFloor;
 use crate::format::messages::probes::LatenessReport;
 use crate::format::messages::token::Token;
@@ -347,8 +347,8 @@ impl Member {
         let entries = entries.iter().map(|records| build_entry(records)).collect();
         // No other replica can take a member's part in each rotation, so its lag counts twice.
         let apply_lag = self.upstream.get_apply_lag(context.now).saturating_sub(conditions.rotation_time);
-        let critical_delay = context.measure_queue_delay(2 * apply_lag);
-        let log_load = Load { critical_delay, memory_percent: 100 * u8::from(self.is_log_full()), ..Load::default() };
+        let member_delays = [context.measure_queue_delay(2 * apply_lag), QueueDelay::default()];
+        let log_load = Load { member_delays, memory_percent: 100 * u8::from(self.is_log_full()), ..Load::default() };
         let (load, is_behind) =
             (self.upstream.measure_load(context, &conditions).merge(log_load), log_load.has_backlog());
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();

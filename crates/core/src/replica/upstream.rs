@@ -361,10 +361,11 @@ impl Upstream {
         }
         if !self.uses_intake() {
             let (sequencer, budget_bytes) = (&self.replicated.sequencer, budget_bytes.saturating_sub(taken_bytes));
-            return self.streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
+            self.streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
                 self.submitted.add_record(record);
                 add_record(record)
             });
+            return;
         }
         let released = &mut self.exchange.intake.released;
         while taken_bytes < budget_bytes {

@@ -232,8 +232,8 @@ impl LeafFailureDetector {
             let peak_delay = stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
             load.daemon_count += 1;
             load.delays.add_daemon(context.measure_queue_delay(delay));
-            load.critical_delay =
-                load.critical_delay.max(context.measure_queue_delay(get_flood_delay(context, stream, delay)));
+            load.flood_delay =
+                load.flood_delay.max(context.measure_queue_delay(get_flood_delay(context, stream, delay)));
             load.total_peak_delay_us = load.total_peak_delay_us.saturating_add(peak_delay.as_micros() as u32);
             load.is_delivery_behind |= stream.channel.delivery_state == DeliveryState::BehindWithBulk
                 && stream.get_silence(context) < context.get_duration(Timeouts::NORMAL_LAG);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 const BUCKET_COUNT: usize = 16;
 /// The delay of the cluster is that which one daemon in this many exceeds, and at least two daemons.
-const DAEMONS_PER_OUTLIER: u16 = 16;
+const DAEMONS_PER_OUTLIER: u16 = 8;
 /// The delay above which a cluster is overloaded.
 const NORMAL_DELAY: QueueDelay = QueueDelay(25);
 
@@ -59,8 +59,10 @@ pub(crate) struct Load {
     pub daemon_count: u16,
     /// The ages of their oldest unacknowledged items and entries.
     pub delays: DelayHistogram,
-    /// The longest delay that counts even if only one daemon has it: that of a flood's recipient, or of a ring member.
-    pub critical_delay: QueueDelay,
+    /// The longest delay of a flood's recipient. It counts even if only one daemon has it.
+    pub flood_delay: QueueDelay,
+    /// The two longest lags of ring members in applying the log, the longer first.
+    pub member_delays: [QueueDelay; 2],
     /// How near the fullest replica is to its memory limit, from 0 where the intakes begin to slow down to 100.
     pub memory_percent: u8,
     /// The sum of the daemons' longest recent acknowledgement delays.
@@ -75,12 +77,14 @@ pub(crate) struct Load {
 
 impl Load {
     pub fn merge(self, other: Load) -> Load {
+        let ([first, second], [other_first, other_second]) = (self.member_delays, other.member_delays);
         Load {
             daemon_count: self.daemon_count.saturating_add(other.daemon_count),
             delays: DelayHistogram(std::array::from_fn(|index| {
                 self.delays.0[index].saturating_add(other.delays.0[index])
             })),
-            critical_delay: self.critical_delay.max(other.critical_delay),
+            flood_delay: self.flood_delay.max(other.flood_delay),
+            member_delays: [first.max(other_first), first.min(other_first).max(second).max(other_second)],
             memory_percent: self.memory_percent.max(other.memory_percent),
             total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
@@ -98,10 +102,15 @@ impl Load {
         self.delays.estimate_delay((self.daemon_count / DAEMONS_PER_OUTLIER).max(1))
     }
 
+    /// With followers, one member's lag has other causes than the rate, such as snapshots, and ends in its replacement.
+    fn get_backlog_delay(&self) -> QueueDelay {
+        self.flood_delay.max(self.member_delays[usize::from(self.has_intake)])
+    }
+
     /// The number to which the admission of client records responds. A full memory counts as eight normal delays.
     pub fn get_cluster_delay(&self) -> QueueDelay {
         let memory_delay = QueueDelay(8 * NORMAL_DELAY.0 * u16::from(self.memory_percent) / 100);
-        self.get_shared_delay().max(self.critical_delay).max(memory_delay)
+        self.get_shared_delay().max(self.get_backlog_delay()).max(memory_delay)
     }
 
     pub fn are_many_lagging(&self) -> bool {
@@ -110,7 +119,7 @@ impl Load {
 
     /// Whether a single daemon or replica slows the senders.
     pub fn has_backlog(&self) -> bool {
-        self.critical_delay >= NORMAL_DELAY || self.memory_percent > 0
+        self.get_backlog_delay() >= NORMAL_DELAY || self.memory_percent > 0
     }
 
     pub fn is_overloaded(&self) -> bool {

@@ -150,7 +150,8 @@ impl Intake {
             } else if context.now - taken_at < context.get_duration(Timeouts::UNORDERED_BATCH_LIFETIME) {
                 break;
             }
-            self.window.record_batch(context, taken_at, byte_count);
+            let backup_queue = self.backups.ack_delay.get_mean() - self.backups.ack_delay.get_min();
+            self.window.record_batch(context, taken_at, byte_count, backup_queue);
             self.unordered.pop_front();
         }
     }
@@ -165,17 +166,20 @@ impl Intake {
     ) {
         let sequencer = peers.sequencer;
         let (mut submissions, mut malformed_count) = (Vec::new(), 0);
-        streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
-            match self.splitter.add_record(sequencer, record) {
-                Ok(submission) => submissions.extend(submission),
-                Err(_) => malformed_count += 1,
-            }
-        });
+        let delivery_bytes =
+            streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
+                match self.splitter.add_record(sequencer, record) {
+                    Ok(submission) => submissions.extend(submission),
+                    Err(_) => malformed_count += 1,
+                }
+            });
         context.counters.malformed_datagram_count += malformed_count;
         let large = submissions.iter().filter(|submission| submission.records.len() > MAX_SHARED_MESSAGE_BYTES);
         let large_origins = Vec::from_iter(large.map(Submission::get_origin));
         let large = Vec::from_iter(submissions.extract_if(.., |each| large_origins.contains(&each.get_origin())));
         [submissions, large].into_iter().for_each(|submissions| self.send_batch(context, peers, submissions));
+        // Joins are small, so their bytes alone would admit seconds of the sequencers' work.
+        self.unordered.back_mut().into_iter().for_each(|batch| batch.byte_count += delivery_bytes);
     }
 
     fn send_batch(&mut self, context: &mut Context, peers: &mut Peers, submissions: Vec<Submission>) {

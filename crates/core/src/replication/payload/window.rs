@@ -72,14 +72,14 @@ impl IntakeWindow {
         batch_bytes.min(self.byte_count / 2)
     }
 
-    /// Adapts the window to a batch that has just got its position.
-    pub fn record_batch(&mut self, context: &Context, taken_at: Time, batch_bytes: usize) {
+    /// Adapts the window to a batch that has just got its position. `backup_queue` is the queueing delay of the backups.
+    pub fn record_batch(&mut self, context: &Context, taken_at: Time, batch_bytes: usize, backup_queue: Duration) {
         let (now, occupied_bytes) = (context.now, self.get_occupied_bytes(batch_bytes));
         self.ordered.push_back((now, occupied_bytes));
         self.ordered_bytes += occupied_bytes;
         self.path_delay = self.path_delay.min(now - taken_at);
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        let growth = self.compute_growth(context, now - taken_at);
+        let growth = self.compute_growth(context, now - taken_at, backup_queue);
         let change_bytes = if self.limited_at >= taken_at || growth < 0.0 {
             growth * occupied_bytes as f64
         } else {
@@ -91,13 +91,16 @@ impl IntakeWindow {
     }
 
     /// Returns the part by which a cycle of batches with this `ordering_delay` changes the window.
-    fn compute_growth(&self, context: &Context, ordering_delay: Duration) -> f64 {
-        // Its own queue counts half, because a slow holder can cause one at any rate of this intake. A sum
-        // would count the queue of this host's link twice, and starve its origins.
-        let queue_delay = self.cluster_delay.max((ordering_delay - self.path_delay) / 2);
+    fn compute_growth(&self, context: &Context, ordering_delay: Duration, backup_queue: Duration) -> f64 {
+        // A slow feed lengthens the ordering delay at any rate of this intake, so that counts little. A sum would count the
+        // queue of this host's link repeatedly, and starve its origins.
+        let queue_delay = self.cluster_delay.max(backup_queue).max((ordering_delay - self.path_delay) / 4);
         let target_delay = context.get_duration(Timeouts::TARGET_QUEUE_DELAY) + self.path_delay;
         let cycle = (ordering_delay + self.cluster_delay).max(Duration::from_micros(1));
         let error = target_delay.div_duration_f64(cycle) - queue_delay.div_duration_f64(cycle);
         (error / 2.0).min(1.0) + (self.origin_count * INCREMENT_BYTES) as f64 / self.byte_count as f64
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -255,6 +255,7 @@ impl Streams {
 
     /// Passes submitted records to `add_record` until their cost reaches `budget_bytes`, taking from each daemon in turn.
     /// With `is_bulk_paused`, a daemon's quantum ends before its first fragment or record of a dense group.
+    /// Returns the part of the cost that is for deliveries.
     pub fn take_records(
         &mut self,
         context: &mut Context,
@@ -262,7 +263,8 @@ impl Streams {
         budget_bytes: usize,
         is_bulk_paused: bool,
         mut add_record: impl FnMut(&[u8]),
-    ) {
+    ) -> usize {
+        let mut total_delivery_bytes = 0;
         let (mut cost_bytes, mut empty_count, mut join_run) = (0, 0, JoinRun::default());
         let backlog_bytes = self.get_record_bytes().max(1);
         let mut exempt_budget_bytes = budget_bytes / EXEMPT_BUDGET_DIVISOR;
@@ -306,6 +308,7 @@ impl Streams {
                     _ => (record.len(), delivery_bytes),
                 };
                 cost_bytes += plain_bytes + bulk_bytes;
+                total_delivery_bytes += delivery_bytes;
                 let exempt_bytes = (bulk_bytes - bulk_bytes / BULK_QUANTUM_DIVISOR).min(exempt_budget_bytes);
                 exempt_budget_bytes -= exempt_bytes;
                 quantum_bytes = quantum_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
@@ -324,6 +327,7 @@ impl Streams {
             channel.consume(context.now, offset);
             empty_count = if offset == 0 { empty_count + 1 } else { 0 };
         }
+        total_delivery_bytes
     }
 }
 
