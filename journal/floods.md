@@ -43,3 +43,9 @@ Sending its payload in paced parts would remove that wait, and is not built.
 
 An idle cluster paced two clients that exchanged messages of 1 MiB, at 107 ms each. A cluster counts as idle if a connection's confirmations are under 8 positions apart, and each request's round had doubled its 2 positions.
 The origin gets the first item of every round, so it now subtracts the rounds. A higher limit would instead count a busier cluster without rounds as idle.
+
+## The copies of an upstream
+
+The estimate assumed one copy for each other ring member. With followers, the upstream sends a large message to its backups, the extra replica and its column, which on a ring of 5 is 6 copies instead of 4.
+In the simulator, a flood of 1 MiB messages raised the others' p99 from 12.4 to 25.1 ms, above the limit of twice. Counting those copies admits 6 messages per second instead of 9, and gives 24.6 ms. A ring of 9 is unaffected.
+The margin is small, because the wait probably follows the length of one burst more than their rate. Sending such a batch in paced parts would shorten it, and is not built.

@@ -358,7 +358,7 @@ impl Clients {
         let change_count = connection.changes.as_ref().map_or(0, |changes| changes.count_changes());
         let charge = self.windows.groups.compute_charge(request, connection_id, change_count, large_groups);
         let work = match (request, delivery) {
-            (Request::Send(content), Some(delivery)) => estimate_work(content, delivery),
+            (Request::Send(content), Some(delivery)) => estimate_work(content, delivery, config.settings.commit_copies),
             _ => 0,
         };
         if let Some(group) = group {

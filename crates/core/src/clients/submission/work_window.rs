@@ -33,7 +33,7 @@ const MIN_SHARED_POSITION_COUNT: u64 = 8;
 
 /// Returns the work of a message, or 0 if it is agreed, short and has few recipients.
 #[inline]
-pub(super) fn estimate_work(content: Content, delivery: &Delivery) -> u32 {
+pub(super) fn estimate_work(content: Content, delivery: &Delivery, commit_copies: usize) -> u32 {
     let count_members = |group: &str| delivery.large_groups.get_size(group.as_bytes()).member_count;
     let member_count: usize = content.groups.map(|group| count_members(group).max(SMALL_GROUP_MEMBER_COUNT)).sum();
     let is_safe = content.service == Service::Safe;
@@ -45,8 +45,11 @@ pub(super) fn estimate_work(content: Content, delivery: &Delivery) -> u32 {
     let copy_bytes = COPY_OVERHEAD_BYTES + content.encoded.len();
     let stream_bytes = copy_bytes * if is_safe { daemon_count } else { member_count.min(daemon_count) };
     let delivery_bytes = member_count * (DELIVERY_OVERHEAD_BYTES + copy_bytes / DELIVERY_SIZE_DIVISOR);
+    // An upstream sends a payload to its backups, the extra replica and its column. That burst matters if it fills a window.
+    let is_upstream_burst = !is_safe && !delivery.followers.is_empty() && copy_bytes > WINDOW_WORK;
+    let copy_count = if is_upstream_burst { (ring_size - 1).max(commit_copies + 1) } else { ring_size - 1 };
     // One replica sends the message to the others, and all of them share the rest.
-    let work = copy_bytes * (ring_size - 1) + (stream_bytes + delivery_bytes) / (ring_size + delivery.followers.len());
+    let work = copy_bytes * copy_count + (stream_bytes + delivery_bytes) / (ring_size + delivery.followers.len());
     work.try_into().unwrap_or(u32::MAX)
 }
 
