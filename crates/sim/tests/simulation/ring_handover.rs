@@ -139,6 +139,7 @@ fn stopping_members_wait_while_a_transfer_advances() {
     simulation.run_for(SECOND);
     let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
     fill_group_table(&mut simulation, leaves[0]);
+    join_long_groups(&mut simulation, leaves[1], 48_000..56_000);
     let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(7));
     let members = loaded.ring.clone();
     let capacity = LinkCapacity { bytes_per_microsecond: 13, transmit_queue_bytes: 256 << 10 };
@@ -571,8 +572,12 @@ fn ring_of_three_beside_two_hosts_outlasts_crashes_that_are_200_ms_apart() {
 
 /// Joins a client of `host` to 48,000 groups, so that a snapshot has about 10 MB.
 fn fill_group_table(simulation: &mut Simulation, host: HostIndex) {
+    join_long_groups(simulation, host, 0..48_000);
+}
+
+fn join_long_groups(simulation: &mut Simulation, host: HostIndex, group_numbers: std::ops::Range<u32>) {
     let client = simulation.cluster.connect_client(host, "member").unwrap();
-    for numbers in Vec::from_iter(0..48_000).chunks(2000) {
+    for numbers in Vec::from_iter(group_numbers).chunks(2000) {
         numbers.iter().for_each(|number| simulation.cluster.join_group(client, &format!("{number:0>200}")));
         simulation.wait_until("the joins are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(client) == 0);
     }
