@@ -22,6 +22,9 @@ That period now restarts with each fault that begins in it, but only until a mes
 The first version lacked that limit, so a series of unrelated faults could excuse any loss. A review of the change (a model) found that.
 The histories `rejects_message_lost_at_client_exit_before_late_outage` and `rejects_message_lost_at_client_exit_while_others_are_delivered` have both sides of each limit.
 
+**It failed once more** during the changes of the data path. A member with a link of 80 Mbit/s left a client's sends unordered for 1.9 s while others were delivered, and then a partition ended the generation.
+The excuse does not cover that. Later commits changed the timing, and the seed passes again, but the cause of that wait was not found.
+
 ## Seed 91001502
 
 Nine followers lost power while a leaf was paused, and the leaf was removed as `payload_lost`. Just before the fault, six daemons had the payload that it needed: the sender's and five other followers.
