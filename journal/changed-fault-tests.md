@@ -97,3 +97,26 @@ One expected failure is new: `replicas::retention::safe_messages_of_other_groups
 
 **Wrong guess.** The conformance tests' `max_lease_ms` of 500 was suspected of hiding checks behind the wait after a founding. That wait applies only to a shorter lease, so the tests keep their timing.
 With the default of 5 s, 67 of 71 selected election and dispatch table tests pass. The other four state the limit of 500 in their text.
+
+## Changes with the new data path, the detector clock and the rule for slow readers
+
+A reviewer who wrote none of them (a model) read each change against 14315720, and ran no mutation.
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `catch_up_is_stored_once_*`, `lasting_delay_of_an_origin_*`, `socket_reader_that_has_read_ahead_*` and four more of the slow readers | A stalled reader may be disconnected later: after up to 100 s instead of 12, 60 instead of 9, and 70 instead of 10 | **Not as strict.** The new rule changes that expectation. Each assertion that a fast reader stays is unchanged |
+| `burst_*`, `catch_up_after_a_long_stall_*` | Replaced by `allowed_lag_is_*` | They tested the deleted inference. The replacement asserts exact times |
+| The test of 1101 | Its first replacement delivered no view, and the bug returned as 2181 | **Restored,** with a reader that needs 40 s |
+| `repeated_delays_*` | Had gained a reported delay of 4 s | **Restored** |
+| The tests of 1160, 1422, 1620 and of 2002's safe messages | No longer expected failures | Stricter |
+| `leaf_that_receives_the_same_bytes_*` | Lost its case with outages of 600 ms | That case required bug 2150. Its replacement has the same seeds and outages |
+| The intake window's unit tests | Were deleted with the mechanism | **Restored** for the minimum, the maximum and the return to the base size |
+| `follower_without_reports_is_demoted` | Its fault was narrowed after a failure | The old fault is **restored** as a second case |
+| `record_forwarding`, `retain_messages`, the mutation `no-push-wait` | Follow the extra replica | Stricter, or removed with the behavior |
+| `stopping_members_wait_while_a_transfer_advances` | 56,000 groups instead of 48,000 | A smaller snapshot had broken its premise. No limit changed |
+| The digest's test | Its senders differ in their first byte | Weaker with the product, whose digest covers 4 bytes of a connection id instead of 8 |
+| `follower_faults`, four conformance tests | Set-up, and libraries that read ahead | The same assertions |
+| `host_scores` (new) | A slow host takes 3 times as long instead of 2, since a move under load needs a higher gain | **Open objection:** real hosts differ by 2, and no test shows that such a host loses its role |
+
+Two tests failed on f6e09a69, and pass again only because later changes gave their seeds another course. Neither cause is known: [regression seed 91019798](bug-902-failing-seeds.md), and seed 7 of
+`large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue`, whose client was disconnected. `flood_of_1_mib_messages_at_most_doubles_the_p99` passes by 1%.
