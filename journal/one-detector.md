@@ -84,3 +84,7 @@ Most runs of either build had suspensions or reformations during the initial joi
 - A member that loses half of its entries, but no pings, stays. The loss meter had found it. Others then waited up to 162 ms instead of 7 in the simulator.
 - If all three peers of a healthy replica are faulty, it can be demoted first.
 - The backoff ends whether or not the host has recovered.
+
+## A ring of three
+
+A member that lost 15% of its pings stayed for over a second in one run: its best peer had lost only 3 to 6% by chance. The rule for a loss to every peer could not help, because it took the best of two peers as their median. It now takes the worse one.

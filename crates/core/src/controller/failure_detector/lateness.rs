@@ -65,7 +65,8 @@ fn compute_mean(values: &[u32], ignored_count: usize) -> u32 {
 /// Both lists have the best peer first. `sustained` omits each peer's worst rounds, and `typical` does not.
 fn select_sustained_lateness(sustained: &[Lateness], typical: &[Lateness]) -> Lateness {
     let best = sustained.first().copied().unwrap_or_default();
-    let median = sustained.get(sustained.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    // Of two peers it is the worse one, because the best one would add no evidence.
+    let median = sustained.get(sustained.len() / 2).copied().unwrap_or_default();
     let is_loss_common = median.loss_permille >= MIN_MEDIAN_LOSS_PERMILLE
         && typical.iter().all(|lateness| lateness.loss_permille >= MIN_COMMON_LOSS_PERMILLE);
     let min_loss_permille = MIN_COMMON_LOSS_PERMILLE * u16::from(is_loss_common);
