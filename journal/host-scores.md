@@ -91,4 +91,10 @@ But the roles never settled: about 50 demotions and 5 reformations in 30 s. The 
 | 7 good followers were demoted as lagging during the initial joins | Probably the relief of weak relays, which moved their feeds. On these hosts the first packet to a new peer can take seconds. The logs do not show this | A weak relay keeps its feeds. No follower becomes weak in an overload, and new followers take no leaves from others once there are clients |
 | The leader sent 555 Mbit/s, and the other members 285 | Snapshots | Those for followers have 128 KiB in flight instead of 1 MiB |
 
-**Wrong guess:** that moving a leaf or a feed is cheap. These changes have run only in the simulator.
+**Wrong guess:** that moving a leaf or a feed is cheap. These changes have run only in the simulator, with 100 replicas, seed 3 and one measured second:
+
+| Hosts | Warm-up | Ordered | Agreed | Safe | Role changes |
+| --- | --- | --- | --- | --- | --- |
+| Undisturbed | 3 s | All | 45 / 87 | 107 / 150 | 2 exchanges |
+| A tenth pause for 50 ms every 300 ms, and only the others count | 10 s | All | 47 / 108 | 133 / 180 | 10 exchanges |
+| A quarter have uplinks of 250 Mbit/s | 5 s | All | 49 / 99 | 118 / 187 | 26 slow followers and 2 members |
