@@ -91,3 +91,22 @@ The limit now starts at the backlog and falls by a 16th of the ordered bytes. On
 | The first sample needs no backoff, and the least visit scales too | All, after 2 s | All, after 2 s |
 
 **Wrong guess:** that the missing sample was the only cause. A large visit delays the successor's acknowledgement by its own transfer, which the limit took for a full link.
+
+## Weak uplinks
+
+With a quarter of 400 uplinks at 250 Mbit/s, one seed on each of `cloud` and `measured` reached 150,000 sends/s within 3 s, and never fell below 104,000. That took 11 and 18 demotions.
+On `cloud` the backlog had drained after 4 s. On `measured` the agreed p99 was still 960 ms from 4 to 5.5 s.
+
+## Real daemons
+
+All daemons and the generator shared 4 cores of a machine with other work, and the build had no LTO and preceded the changes for overload. Each figure is one run.
+
+| Workload | Before | After | Remark |
+| --- | --- | --- | --- |
+| `hot-origin.toml`, 60,000 offered | 29,600 | 34,900 and 36,600, and 12,000 to 14,000 on a busy machine | The 4 cores were nearly full, and the intake's window held records 1.5% of the time |
+| The same with 20 daemons, 12 replicas and a ring of 3 | 26,700 to 59,900 | 42,000 to 59,600 | Both follow the machine's other load |
+| `regions.toml` at 26 ms, 45,000 offered | 3,100 | All | A median of 655 ms, on a busy machine |
+| At 26 ms, 60,000 offered | | 35,000 to 54,000 | `cluster_lag` held 43 to 48% of the time, and one run had a suspension |
+| At 60 ms, 30,000 offered | | All | 358 / 725 ms |
+
+So only the simulator has shown the full rates of the hot origin with 27 replicas, and of 26 ms. Whether the streams lag there for CPU time or for their congestion windows is not known.
