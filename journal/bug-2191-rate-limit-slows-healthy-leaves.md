@@ -21,6 +21,6 @@ It also happens without configured loss, so the limit probably takes reordering 
 
 **Why no check failed.** The change was measured only in the simulator. CI runs this workload with `suspicion_timeout_ms = 2000`, and asserts no latency. That run had a p99 of 13 and 31 ms, and no suspension.
 
-**Not yet fixed.** A revert is the likely fix, but needs a whole run of the tests: seed 7 of `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue` failed on a commit before this one. The bug has no test.
+**Remedy.** That commit is reverted, so senders again hardly back off from a policer.
 
 **With followers,** the same alternated runs at 120,000 sends/s and 75 replicas refused 0.06%, 0 and 0, against 13%, 13% and 8%. Their p99 was 3.5 to 5.3 s, with all cores busy.

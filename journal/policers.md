@@ -1,5 +1,7 @@
 # A policer on a host's packets
 
+This design is commit 8b9a42b8. It is reverted, because of [bug 2191](bug-2191-rate-limit-slows-healthy-leaves.md).
+
 ## Problem
 
 A policer drops the packets beyond a rate, and has no queue. A channel's least congestion window is 16 KiB for each round trip, which is 30,000 datagrams/s at 0.4 ms. So a sender hardly backed off, and repeated what was dropped.

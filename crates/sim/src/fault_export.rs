@@ -277,10 +277,7 @@ impl FaultRecord {
             Impairment::Duplication { .. } => true,
             Impairment::Loss(probability) => probability * self.hosts.len() as f64 <= MAX_MILD_LOSS,
             Impairment::Delay { max, .. } => is_short(max),
-            Impairment::BurstLoss { .. }
-            | Impairment::RateLimit { .. }
-            | Impairment::BatchRateLimit { .. }
-            | Impairment::Policer { .. } => false,
+            Impairment::BurstLoss { .. } | Impairment::RateLimit { .. } | Impairment::BatchRateLimit { .. } => false,
         };
         match &self.fault {
             Fault::SlowCpu(_, iteration_time) => is_short(4 * *iteration_time),

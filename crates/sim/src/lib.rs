@@ -51,7 +51,6 @@ pub use cluster::{Cluster, ReportedEvent};
 pub use faults::{Fault, FaultId};
 pub use network::{
     Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,
-    PolicerCounts,
 };
 pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};

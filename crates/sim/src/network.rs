@@ -69,13 +69,6 @@ pub struct LinkUsage {
     pub dropped_bytes: u64,
 }
 
-/// The datagrams of all rules with an [`Impairment::Policer`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PolicerCounts {
-    pub passed_count: u64,
-    pub dropped_count: u64,
-}
-
 #[derive(Clone, Debug)]
 pub enum HostSet {
     All,
@@ -118,8 +111,6 @@ pub enum Impairment {
     RateLimit { kilobits_per_second: u64, queue_bytes: u64 },
     /// Like `RateLimit`, but it passes or drops each batch of a sender at once, as a shaper does with segmentation offload.
     BatchRateLimit { kilobits_per_second: u64, queue_bytes: u64 },
-    /// Drops the datagrams beyond `datagram_rate` per second and a burst of `burst_count`, and delays none.
-    Policer { datagram_rate: u32, burst_count: u32 },
 }
 
 /// Impairs the datagrams from `sources` to `destinations` that match `filter`.
@@ -190,7 +181,7 @@ struct ActiveRule {
     fault_id: usize,
     rule: LinkRule,
     burst_end: Time,
-    /// When the queue of an [`Impairment::RateLimit`] is empty, or the burst of a policer is restored.
+    /// When the queue of an [`Impairment::RateLimit`] is empty.
     queue_end: Time,
     batch: Option<Batch>,
 }
@@ -236,7 +227,6 @@ impl ActiveRule {
 pub(crate) struct Network {
     /// By host.
     pub usages: Vec<LinkUsage>,
-    pub policer_counts: PolicerCounts,
     parameters: NetworkParameters,
     rng: Rng,
     rules: Vec<ActiveRule>,
@@ -252,16 +242,7 @@ impl Network {
     pub fn new(parameters: NetworkParameters, host_count: usize, rng: Rng) -> Self {
         let (transmit_ends, last_arrivals) = (vec![Time(0); host_count], vec![Time(0); host_count * host_count]);
         let (usages, capacities) = (vec![LinkUsage::default(); host_count], vec![Vec::new(); host_count]);
-        Self {
-            usages,
-            policer_counts: PolicerCounts::default(),
-            parameters,
-            rng,
-            rules: Vec::new(),
-            transmit_ends,
-            capacities,
-            last_arrivals,
-        }
+        Self { usages, parameters, rng, rules: Vec::new(), transmit_ends, capacities, last_arrivals }
     }
 
     pub fn add_rule(&mut self, fault_id: usize, rule: LinkRule) {
@@ -329,15 +310,6 @@ impl Network {
                         return [None; 2];
                     };
                     departure = time;
-                }
-                Impairment::Policer { datagram_rate, burst_count } => {
-                    let spacing = Duration::from_secs(1) / datagram_rate;
-                    if active.queue_end - departure >= spacing * burst_count {
-                        self.policer_counts.dropped_count += 1;
-                        return [None; 2];
-                    }
-                    active.queue_end = active.queue_end.max(departure) + spacing;
-                    self.policer_counts.passed_count += 1;
                 }
                 _ => {}
             }

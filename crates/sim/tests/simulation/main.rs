@@ -37,7 +37,6 @@ mod membership_failures;
 mod network_failures;
 mod omitted_pauses;
 mod open_bugs;
-mod policers;
 mod quorum_lease;
 mod random_delays;
 mod record_forwarding;

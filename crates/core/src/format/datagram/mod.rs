@@ -94,8 +94,6 @@ pub(crate) struct ChannelHeader {
     /// A wrapping measure of all that the sender has sent, and the last such value that it has received.
     pub mark: U16,
     pub returned_mark: U16,
-    /// The same measure of all that it has received.
-    pub received_size: U16,
     /// From an upstream, the round of its quorum lease. From a leaf, the last such value that it has received.
     pub lease_round: U16,
     /// The sender's wrapping clock, and the last such value that it has received plus the time since then, or zero.

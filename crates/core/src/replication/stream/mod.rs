@@ -189,7 +189,7 @@ impl Streams {
             let is_link_full = budget_bytes == 0 || stream.is_awaiting_first_answer();
             let sender = &mut stream.channel.sender;
             (sender.is_link_full, sender.timer_factor) = (is_link_full, timer_factor);
-            let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(context), sender.sent_offset);
+            let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
                     context.wake_now();

@@ -21,8 +21,6 @@ pub(super) struct EchoTimer {
     received: Option<(u16, u16)>,
     min_round_trip: Option<Duration>,
     report_at: Time,
-    /// The last sample.
-    pub round_trip: Duration,
 }
 
 fn get_timestamp(Time(time_ns): Time) -> u16 {
@@ -54,7 +52,6 @@ impl EchoTimer {
         let unit_count = timestamp.wrapping_sub(header.returned_timestamp.get()).cast_signed().max(0);
         let round_trip = Duration::from_nanos(unit_count as u64 * UNIT_NS);
         let min_round_trip = self.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
-        self.round_trip = round_trip;
         let queueing_delay = round_trip - min_round_trip;
         self.min_round_trip = Some(min_round_trip + queueing_delay / MIN_DECAY_DIVISOR);
         if context.now >= self.report_at {

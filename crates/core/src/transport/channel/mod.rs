@@ -5,7 +5,6 @@
 
 mod batch_clock;
 mod echo_timer;
-mod rate_limit;
 mod receiver;
 mod sender;
 mod slow_link;
@@ -29,7 +28,6 @@ use echo_timer::EchoTimer;
 use receiver::Receiver;
 use sender::Sender;
 use slow_link::SlowLinkDetector;
-use unanswered_bytes::compute_mark_size;
 
 /// The unconsumed bytes at which an upstream stops appending items, or a leader stops appending to a transfer.
 const DOWN_WINDOW_BYTES: usize = 4 << 20;
@@ -71,8 +69,6 @@ pub(crate) struct Channel {
     kind: Kind,
     /// The last received [`ChannelHeader::mark`].
     peer_mark: u16,
-    /// See [`ChannelHeader::received_size`].
-    received_size: u16,
     batch_clock: BatchClock,
     echo_timer: EchoTimer,
     slow_link: SlowLinkDetector,
@@ -107,7 +103,6 @@ impl Channel {
             receiver: Receiver::default(),
             kind,
             peer_mark: 0,
-            received_size: 0,
             batch_clock: BatchClock::default(),
             echo_timer: EchoTimer::default(),
             slow_link: SlowLinkDetector::default(),
@@ -163,13 +158,7 @@ impl Channel {
         self.sender.handle_ack(context, header.received_offset.get(), header.unconsumed_bytes.get().into())?;
         self.sender.record_answer(header.returned_mark.get(), now - self.heard_at.unwrap_or_default());
         self.peer_mark = header.mark.get();
-        let datagram_size = compute_mark_size(size_of::<ChannelHeader>() + body.len());
-        self.received_size = self.received_size.wrapping_add(datagram_size as u16);
         self.echo_timer.handle_header(context, header);
-        let queueing_delay = self.echo_timer.round_trip.saturating_sub(self.sender.round_trip.get_min());
-        let has_queue =
-            queueing_delay > context.get_duration(Timeouts::QUEUEING_DELAY) / 4 || now < self.sender.slow_until;
-        self.sender.rate_limit.record_answer(now, header.returned_mark.get(), header.received_size.get(), has_queue);
         self.heard_at = Some(now);
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
@@ -324,7 +313,7 @@ impl Channel {
     #[inline]
     pub fn poll_batches(&mut self, context: &mut Context, interval: Duration) {
         self.set_pacing(interval);
-        let (sendable_bytes, end_offset) = (self.sender.get_sendable_bytes(context), self.sender.get_end_offset());
+        let (sendable_bytes, end_offset) = (self.sender.get_sendable_bytes(), self.sender.get_end_offset());
         let is_due = sendable_bytes > 0 && self.batch_clock.is_batch_due(context, interval, end_offset);
         if is_due || sendable_bytes >= FULL_BATCH_BYTES {
             self.send_data(context);
@@ -343,17 +332,12 @@ impl Channel {
             self.handle_timeout(context);
             context.wake_at(self.get_deadline(context));
         }
-        let send_at = self.sender.rate_limit.get_send_time();
-        if send_at > context.now && self.sender.sent_offset < self.sender.get_end_offset() {
-            context.wake_at(send_at);
-        }
     }
 
     #[inline]
     fn get_deadline(&self, context: &Context) -> Time {
         // The rest of a batch usually follows within microseconds, and one acknowledgement then covers all of it.
         let ack_at = if self.receiver.is_awaiting_batch() { Time::NEVER } else { self.ack_at };
-        let ack_at = ack_at.max(self.sender.rate_limit.get_send_time());
         ack_at.min(self.sender.timeout_at).min(self.receiver.get_deadline()).max(self.sender.get_send_time(context))
     }
 
@@ -454,7 +438,6 @@ impl Channel {
             sent_bytes: 0.into(),
             mark: 0.into(),
             returned_mark: self.peer_mark.into(),
-            received_size: self.received_size.into(),
             lease_round: self.lease_round.into(),
             received_offset: self.receiver.received_offset.into(),
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),

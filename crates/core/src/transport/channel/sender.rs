@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
 
-use super::get_segment_bytes;
-use super::rate_limit::RateLimit;
 use super::receiver::{Receiver, TAIL_FLAG};
 use super::unanswered_bytes::UnansweredBytes;
 use crate::Time;
@@ -62,7 +60,6 @@ pub(crate) struct Sender {
     congestion_window_bytes: u64,
     /// The congestion window bounds these, and also the bytes from `acked_offset` to `sent_offset`.
     unanswered: UnansweredBytes,
-    pub(super) rate_limit: RateLimit,
     /// The marks that follow the last new data, and the last retransmission of the first gap.
     data_mark: u64,
     retransmission_mark: u64,
@@ -118,7 +115,6 @@ impl Sender {
                 _ => INITIAL_CONGESTION_WINDOW_BYTES,
             },
             unanswered: UnansweredBytes::default(),
-            rate_limit: RateLimit::default(),
             data_mark: 0,
             retransmission_mark: 0,
             recovery_offset: 0,
@@ -167,7 +163,6 @@ impl Sender {
     /// Returns the datagram's mark.
     #[inline]
     pub(super) fn record_datagram(&mut self, now: Time, datagram_bytes: usize) -> u16 {
-        self.rate_limit.record_datagram(now);
         self.unanswered.record_datagram(now, datagram_bytes, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES)
     }
 
@@ -191,13 +186,6 @@ impl Sender {
     #[inline]
     fn get_budget_bytes(&self) -> u64 {
         self.congestion_window_bytes.saturating_sub(self.unanswered.get_count())
-    }
-
-    /// What the rate limit allows now.
-    #[inline]
-    fn get_allowed_bytes(&self, context: &Context, is_repair: bool) -> u64 {
-        let allowed_count = self.rate_limit.count_allowed_datagrams(context.now, is_repair);
-        allowed_count.map_or(u64::MAX, |count| count * get_segment_bytes(context) as u64)
     }
 
     /// Until then the channel sends nothing, unless its window opens.
@@ -250,8 +238,8 @@ impl Sender {
     }
 
     #[inline]
-    pub fn get_sendable_bytes(&self, context: &Context) -> u64 {
-        let unsent_bytes = (self.get_end_offset() - self.sent_offset).min(self.get_allowed_bytes(context, false));
+    pub fn get_sendable_bytes(&self) -> u64 {
+        let unsent_bytes = self.get_end_offset() - self.sent_offset;
         let free_bytes = (self.acked_offset + self.congestion_window_bytes).saturating_sub(self.sent_offset);
         let free_bytes = free_bytes.min(self.get_budget_bytes());
         if self.is_link_full {
@@ -281,7 +269,7 @@ impl Sender {
     }
 
     pub(super) fn take_unsent_range(&mut self, context: &mut Context) -> Option<Range<u64>> {
-        let range = self.sent_offset..self.sent_offset + self.get_sendable_bytes(context);
+        let range = self.sent_offset..self.sent_offset + self.get_sendable_bytes();
         if range.is_empty() {
             return None;
         }
@@ -390,8 +378,7 @@ impl Sender {
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
         self.restart_timer(context);
-        let budget_bytes = self.get_budget_bytes().min(self.get_allowed_bytes(context, true));
-        let has_space = !self.has_queue(context.now) && budget_bytes >= MIN_WINDOW_OPENING_BYTES;
+        let has_space = !self.has_queue(context.now) && self.get_budget_bytes() >= MIN_WINDOW_OPENING_BYTES;
         let probe_bytes = if has_space { segment_bytes as u64 } else { 0 };
         Some(self.sent_offset.saturating_sub(probe_bytes).max(self.acked_offset)..self.sent_offset)
     }
@@ -449,7 +436,7 @@ impl Sender {
         if selected.is_empty() {
             self.timed_batch = timed_batch.filter(|(batch, _)| batch.start >= self.retransmitted_offset);
         }
-        let mut budget_bytes = self.get_budget_bytes().min(self.get_allowed_bytes(context, true));
+        let mut budget_bytes = self.get_budget_bytes();
         selected.retain_mut(|range| {
             if budget_bytes < MIN_WINDOW_OPENING_BYTES {
                 return false;

@@ -13,12 +13,6 @@ const UNIT_BYTES: u64 = 128;
 /// While the congestion window is full, the interval between two datagrams is this fraction of that state's age.
 const BACKOFF_DIVISOR: u32 = 8;
 
-/// By how much a datagram advances the mark.
-#[inline]
-pub(super) fn compute_mark_size(datagram_bytes: usize) -> u64 {
-    (datagram_bytes as u64).div_ceil(UNIT_BYTES)
-}
-
 #[derive(Clone, Copy, Default)]
 pub(super) struct UnansweredBytes {
     sent_mark: u64,
@@ -45,7 +39,7 @@ impl UnansweredBytes {
     /// Returns the low bits of the datagram's mark. The window is full above `max_bytes`.
     #[inline]
     pub fn record_datagram(&mut self, now: Time, datagram_bytes: usize, max_bytes: u64) -> u16 {
-        self.sent_mark += compute_mark_size(datagram_bytes);
+        self.sent_mark += (datagram_bytes as u64).div_ceil(UNIT_BYTES);
         let full_since = self.full_period.map_or(now, |(since, _)| since);
         self.full_period = (self.get_count() > max_bytes).then_some((full_since, now));
         self.sent_mark as u16
