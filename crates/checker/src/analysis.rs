@@ -9,8 +9,8 @@ use crate::history::{ConnectionInfo, History};
 use crate::memberships::Memberships;
 use crate::violation::Findings;
 use crate::{
-    Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, stops,
-    submissions, tails, timeline,
+    Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, resumptions,
+    stops, submissions, tails, timeline,
 };
 
 /// Totals over the whole history.
@@ -34,6 +34,12 @@ pub struct Summary {
     pub view_count: u64,
     /// The part of `delivery_count` that follows a tail marker.
     pub tail_delivery_count: u64,
+    /// The part of `delivery_count` that came from the history.
+    pub replayed_count: u64,
+    /// Failed replays, except those of slow readers.
+    pub history_unavailable_count: u64,
+    /// Messages that a connection has sent again for its predecessor.
+    pub resent_count: u64,
     pub generation_count: u64,
     /// Safe messages sent and delivered while a daemon was unreachable, and checked against `$daemons` (P7.1).
     pub safe_during_fault_count: u64,
@@ -75,6 +81,7 @@ pub fn check_history(logs: Vec<Log>, scenario: &Scenario) -> io::Result<Analysis
         cycles::explain_invalid_positions(&history, &summary, &mut findings)?;
     } else {
         submissions::check_submissions(&history, &memberships, &faults, &mut findings);
+        resumptions::check_resumptions(&history, &faults, &mut summary, &mut findings);
         stops::check_cluster_stops(&history, &memberships, &faults, &mut findings);
         summary.tail_delivery_count = tails::check_tails(&history, &faults, &mut findings);
         missed_deliveries = gaps::check_gaps(&history, &events, &faults, &mut summary, &mut findings)?;

@@ -25,14 +25,21 @@ pub(crate) fn check_deliveries(
     let results = history.map_logs(|log, connection_range| {
         let (mut findings, mut links, mut has_conflict) = (Findings::default(), HashSet::new(), false);
         history.visit_deliveries(log, connection_range.start, |delivery| {
-            let Delivery { recipient, time_ns, id, content_hash, position, send } = *delivery;
+            let Delivery { recipient, time_ns, id, content_hash, position, is_replayed, send } = *delivery;
             let mut report = |predicate, problem: &dyn Fn() -> String| {
                 let info = &history.infos[recipient];
                 findings.add_violation(predicate, &[info.connection_id, id.connection_id], &[id], || {
                     format!("{info} delivered message {id} at position {position} and {time_ns} ns, but {}", problem())
                 });
             };
-            let Some((sender, send)) = send else { return report("P1.1", &|| "it was never sent".into()) };
+            let Some((sender, send)) = send else {
+                return match history.find_connection(id.connection_id) {
+                    Some(sender) if history.connections[sender].is_confirmed => {
+                        report("P1.2", &|| "by that connection's outcome it was not ordered, and is resent".into())
+                    }
+                    _ => report("P1.1", &|| "it was never sent".into()),
+                };
+            };
             if send.content_hash != content_hash {
                 report("P1.1", &|| "it was sent with another service, other groups or another payload".into());
             }
@@ -61,6 +68,7 @@ pub(crate) fn check_deliveries(
                 links.insert(Link { connection: sender as u32, node: recipient_node });
             }
             if time_ns.saturating_sub(send.send_ns) > liveness_timeout_ns
+                && !is_replayed
                 && !history.infos[recipient].is_slow_reader
                 && [sender, recipient].iter().all(|&index| {
                     !faults.is_disturbed(history.connections[index].daemon_key, time_ns, liveness_timeout_ns)

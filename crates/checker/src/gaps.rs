@@ -16,7 +16,7 @@ use crate::{Predicate, Summary};
 /// Only this many connections are compared event by event. Each of the others counts as one violation.
 const MAX_EXPLAINED_COUNT: usize = 32;
 
-/// A message that was ordered while `recipient` was a member, but after its last event.
+/// A message that was ordered while `recipient` was a member, but after its last event, and that no successor replays.
 pub(crate) struct MissedDelivery {
     pub sender: u32,
     pub send_index: u32,
@@ -37,7 +37,9 @@ pub(crate) fn check_gaps(
         let (end_position, positions) = &mut expectations[recipient];
         if event.position < *end_position {
             positions.insert_value(event.position);
-        } else if let EventKind::Message { sender, send_index } = event.get_kind() {
+        } else if let EventKind::Message { sender, send_index } = event.get_kind()
+            && !history.connections[recipient].is_resumed
+        {
             missed_deliveries.push(MissedDelivery {
                 sender: sender as u32,
                 send_index: send_index as u32,

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use smallvec::SmallVec;
 
 use crate::log::{DaemonEntry, Log, Record, SetHash, TailDelivery};
+use crate::subscriptions::{Span, Subscriber};
 use crate::{End, MessageId};
 
 /// A position or time after all others.
@@ -76,6 +77,7 @@ pub(crate) struct Delivery<'a> {
     pub id: MessageId,
     pub content_hash: u32,
     pub position: u64,
+    pub is_replayed: bool,
     /// The sender and its send, if they exist.
     pub send: Option<(usize, &'a SendEntry)>,
 }
@@ -117,6 +119,36 @@ pub(crate) struct Connection {
     pub reported_generation: Option<u64>,
     /// Equal for connections that share an order. Below `History::generation_ids.len()` if a view identifies it.
     pub generation: u32,
+    pub last_message_position: u64,
+    /// When the connection received the position before `end_position`.
+    pub last_position_ns: u64,
+    /// The number of sends up to the last that the connection has accepted. Later ones are refused, or wait to be resent.
+    pub submitted_count: usize,
+    pub subscriber: Option<Box<Subscriber>>,
+    /// The connection that this one resumes.
+    pub predecessor: Option<usize>,
+    /// Whether a successor has replayed, or has started to replay, what this connection has missed.
+    pub is_resumed: bool,
+    pub has_known_outcome: bool,
+    pub unknown_outcome_ns: Option<u64>,
+    /// Whether a successor's outcome states that every remaining send is ordered.
+    pub is_confirmed: bool,
+}
+
+impl Connection {
+    pub fn list_spans(&self) -> impl Iterator<Item = &Span> {
+        self.subscriber.iter().flat_map(|subscriber| &subscriber.spans)
+    }
+
+    /// Whether no replay is requested or in progress.
+    #[inline]
+    pub fn is_live(&self) -> bool {
+        self.subscriber.as_ref().is_none_or(|subscriber| subscriber.is_live())
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.subscriber.as_ref().is_some_and(|subscriber| subscriber.gap.is_some())
+    }
 }
 
 /// One view, merged from every connection that received it.
@@ -134,7 +166,7 @@ pub(crate) struct ViewEntry {
     pub receiver_id: u64,
 }
 
-/// `infos`, `connections` and `sends` have one element for each connection.
+/// `infos`, `connections`, `sends` and `first_send_indices` have one element for each connection.
 #[derive(Default)]
 pub(crate) struct History {
     /// Each log with the indices of its connections.
@@ -142,6 +174,8 @@ pub(crate) struct History {
     pub infos: Vec<ConnectionInfo>,
     pub connections: Vec<Connection>,
     pub sends: Vec<Vec<SendEntry>>,
+    /// The `send_index` of the first element of `sends`. A resent message belongs to the connection that has resent it.
+    pub first_send_indices: Vec<u32>,
     pub connection_indices: HashMap<u64, u32>,
     /// Sorted by generation and position.
     pub views: Vec<ViewEntry>,
@@ -161,9 +195,21 @@ impl History {
         self.connection_indices.get(&connection_id).map(|&index| index as usize)
     }
 
+    /// Lists the connections that the connection `index` resumes, the latest first.
+    pub fn list_predecessors(&self, index: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(self.connections[index].predecessor, |&other| self.connections[other].predecessor)
+    }
+
+    /// Returns the latest predecessor that has received a position.
+    pub fn find_last_reader(&self, index: usize) -> Option<usize> {
+        self.list_predecessors(index).find(|&other| self.connections[other].end_position > 0)
+    }
+
     /// Returns the indices of the sender and of its send.
+    #[inline]
     pub fn find_send(&self, id: MessageId) -> Option<(usize, usize)> {
-        let (sender, send_index) = (self.find_connection(id.connection_id)?, id.send_index as usize);
+        let sender = self.find_connection(id.connection_id)?;
+        let send_index = id.send_index.checked_sub(self.first_send_indices[sender])? as usize;
         (send_index < self.sends[sender].len()).then_some((sender, send_index))
     }
 
@@ -173,11 +219,14 @@ impl History {
 
     /// Lists the destinations of `send` that are a connection or a group that had a member.
     pub fn list_destinations<'a>(&'a self, sender: usize, send: &'a SendEntry) -> impl Iterator<Item = usize> + 'a {
-        let keys = match send.destination_count as usize {
+        self.list_destination_keys(sender, send).iter().filter_map(|&key| self.find_destination(key))
+    }
+
+    pub fn list_destination_keys<'a>(&'a self, sender: usize, send: &'a SendEntry) -> &'a [u64] {
+        match send.destination_count as usize {
             1 => std::slice::from_ref(&send.destination),
             count => &self.connections[sender].destination_keys[send.destination as usize..][..count],
-        };
-        keys.iter().filter_map(|&key| self.find_destination(key))
+        }
     }
 
     pub fn get_generation(&self, view: &ViewEntry) -> u32 {
@@ -189,7 +238,8 @@ impl History {
     }
 
     pub fn get_message_id(&self, sender: usize, send_index: usize) -> MessageId {
-        MessageId { connection_id: self.infos[sender].connection_id, send_index: send_index as u32 }
+        let send_index = self.first_send_indices[sender] + send_index as u32;
+        MessageId { connection_id: self.infos[sender].connection_id, send_index }
     }
 
     pub fn describe_group(&self, group_key: u64) -> String {
@@ -200,6 +250,7 @@ impl History {
         let send = &self.sends[sender][send_index];
         let service = if send.is_safe { "safe" } else { "agreed" };
         let position = send.get_position().map_or("no position".into(), |position| format!("position {position}"));
+        let send_index = self.get_message_id(sender, send_index).send_index;
         format!("{service} message {send_index} of {} (sent at {} ns, {position})", self.infos[sender], send.send_ns)
     }
 
@@ -222,9 +273,7 @@ impl History {
         let mut batch = Vec::with_capacity(BATCH_SIZE);
         let mut visit_batch = |batch: &mut Vec<Delivery<'a>>| {
             for delivery in batch.iter_mut() {
-                let sender = self.find_connection(delivery.id.connection_id);
-                delivery.send =
-                    sender.and_then(|sender| Some((sender, self.sends[sender].get(delivery.id.send_index as usize)?)));
+                delivery.send = self.find_send(delivery.id).map(|(sender, index)| (sender, &self.sends[sender][index]));
             }
             let sends = batch.iter().filter_map(|delivery| delivery.send);
             black_box(sends.fold(0, |bits, (_, send)| bits ^ send.tag ^ u64::from(send.is_refused)));
@@ -232,7 +281,7 @@ impl History {
             batch.clear();
         };
         log.visit_records(|handle, time_ns, record| {
-            if let Record::Delivery { sender_id, send_index, content_hash, position } = record {
+            if let Record::Delivery { sender_id, send_index, content_hash, position, is_replayed } = record {
                 let id = MessageId { connection_id: sender_id, send_index };
                 batch.push(Delivery {
                     recipient: first_index + handle,
@@ -240,6 +289,7 @@ impl History {
                     id,
                     content_hash,
                     position,
+                    is_replayed,
                     send: None,
                 });
                 if batch.len() == BATCH_SIZE {

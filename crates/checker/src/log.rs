@@ -23,6 +23,13 @@ pub(crate) mod kind {
     pub const END: u8 = 8;
     pub const TAIL_MARKER: u8 = 9;
     pub const TAIL_DELIVERY: u8 = 10;
+    pub const REPLAYED_DELIVERY: u8 = 11;
+    pub const GROUP_NAME: u8 = 12;
+    pub const SUBSCRIPTION_REQUEST: u8 = 13;
+    pub const SUBSCRIPTION_EVENT: u8 = 14;
+    pub const PREDECESSOR: u8 = 15;
+    pub const OUTCOME: u8 = 16;
+    pub const RESEND: u8 = 17;
 }
 
 /// Every [`End`], in the order of its encoding.
@@ -107,13 +114,49 @@ pub(crate) struct TailDelivery {
 
 pub(crate) enum Record<'a> {
     Open(ConnectionOptions<'a>),
-    Send { send_index: u32, content_hash: u32, tag: u64, is_safe: bool, is_refused: bool, group_keys: &'a [u64] },
-    Request { group: &'a str, is_join: bool },
-    JoinRefusal { group: &'a str },
-    Delivery { sender_id: u64, send_index: u32, content_hash: u32, position: u64 },
+    Send {
+        send_index: u32,
+        content_hash: u32,
+        tag: u64,
+        is_safe: bool,
+        is_refused: bool,
+        group_keys: &'a [u64],
+    },
+    Request {
+        group: &'a str,
+        is_join: bool,
+    },
+    JoinRefusal {
+        group: &'a str,
+    },
+    Delivery {
+        sender_id: u64,
+        send_index: u32,
+        content_hash: u32,
+        position: u64,
+        is_replayed: bool,
+    },
     View(ViewRecord<'a>),
     TailMarker,
     TailDelivery(TailDelivery),
+    /// Precedes the log's first send to that group.
+    GroupName(&'a str),
+    SubscriptionRequest {
+        generation: u64,
+        frame: &'a [u8],
+    },
+    SubscriptionEvent {
+        frame: &'a [u8],
+    },
+    Predecessor {
+        handle: usize,
+    },
+    Outcome {
+        first_resent_index: Option<u32>,
+    },
+    Resend {
+        send_index: u32,
+    },
     End(End),
 }
 
@@ -181,9 +224,13 @@ impl<'a> Words<'a> {
         self.0.split_off(..word_count as usize)
     }
 
-    fn read_text(&mut self) -> Option<&'a str> {
+    fn read_bytes(&mut self) -> Option<&'a [u8]> {
         let [byte_count] = self.read_array()?;
-        str::from_utf8(&self.read_slice(byte_count.div_ceil(8))?.as_bytes()[..byte_count as usize]).ok()
+        Some(&self.read_slice(byte_count.div_ceil(8))?.as_bytes()[..byte_count as usize])
+    }
+
+    fn read_text(&mut self) -> Option<&'a str> {
+        str::from_utf8(self.read_bytes()?).ok()
     }
 
     fn read_daemons(&mut self) -> Option<&'a [DaemonEntry]> {
@@ -194,13 +241,14 @@ impl<'a> Words<'a> {
     #[inline(always)]
     fn read_record(&mut self, record_kind: u8) -> Option<Record<'a>> {
         Some(match record_kind {
-            kind::DELIVERY => {
+            kind::DELIVERY | kind::REPLAYED_DELIVERY => {
                 let [identity, sender_id, position] = self.read_array()?;
                 Record::Delivery {
                     sender_id,
                     send_index: identity as u32,
                     content_hash: (identity >> 32) as u32,
                     position,
+                    is_replayed: record_kind == kind::REPLAYED_DELIVERY,
                 }
             }
             kind::VIEW => {
@@ -252,6 +300,14 @@ impl<'a> Words<'a> {
                 Record::TailDelivery(TailDelivery { id, content_hash: (identity >> 32) as u32, position })
             }
             kind::JOIN_REFUSAL => Record::JoinRefusal { group: self.read_text()? },
+            kind::GROUP_NAME => Record::GroupName(self.read_text()?),
+            kind::SUBSCRIPTION_REQUEST => {
+                Record::SubscriptionRequest { generation: self.read_array::<1>()?[0], frame: self.read_bytes()? }
+            }
+            kind::SUBSCRIPTION_EVENT => Record::SubscriptionEvent { frame: self.read_bytes()? },
+            kind::PREDECESSOR => Record::Predecessor { handle: self.read_array::<1>()?[0] as usize },
+            kind::OUTCOME => Record::Outcome { first_resent_index: self.read_array::<1>()?[0].try_into().ok() },
+            kind::RESEND => Record::Resend { send_index: self.read_array::<1>()?[0] as u32 },
             kind::END => Record::End(*ENDS.get(self.read_array::<1>()?[0] as usize)?),
             _ => return None,
         })

@@ -3,8 +3,10 @@
 use hashbrown::HashMap;
 
 use crate::history::{History, NEVER, SendEntry};
+use crate::subscriptions::SpanTarget;
 
-/// One connection's membership of one group, or the lifetime of its direct address.
+/// One connection's membership of one group, its span for that group, or the lifetime of its direct address.
+/// A successor that replays the group takes the interval over.
 pub(crate) struct Interval {
     pub connection: usize,
     pub start_position: u64,
@@ -16,13 +18,17 @@ pub(crate) struct Interval {
     pub has_leave: bool,
 }
 
+/// Stands for the target of every interval that is not a prefix's.
+const MEMBERSHIP: &SpanTarget = &SpanTarget::Group(0);
+
 /// The intervals of each destination.
 pub(crate) struct Memberships(Vec<Vec<Interval>>);
 
 impl Memberships {
     pub fn new(history: &History) -> Self {
         let mut intervals: Vec<Vec<Interval>> = (0..history.destination_count).map(|_| Vec::new()).collect();
-        let mut open_indices = HashMap::new();
+        // By connection, the indices of the intervals that lasted until its end, by target and destination.
+        let mut resumable_indices: HashMap<usize, HashMap<(&SpanTarget, usize), usize>> = HashMap::new();
         for (index, (connection, info)) in history.connections.iter().zip(&history.infos).enumerate() {
             let (end_position, end_ns) =
                 if info.is_survivor() { (NEVER, NEVER) } else { (connection.end_position, info.end_ns) };
@@ -35,16 +41,42 @@ impl Memberships {
                 has_leave: false,
             };
             intervals[index].push(create_interval(connection.first_position, connection.first_event_ns));
-            open_indices.clear();
+            let mut inherited_indices =
+                history.find_last_reader(index).and_then(|other| resumable_indices.remove(&other)).unwrap_or_default();
+            let mut open_indices = HashMap::new();
+            for span in connection.list_spans() {
+                let target = if let SpanTarget::Group(_) = span.target { MEMBERSHIP } else { &span.target };
+                for destination in span.destinations.iter().map(|&destination| destination as usize) {
+                    let intervals = &mut intervals[destination];
+                    let inherited_index = inherited_indices.remove(&(target, destination)).filter(|_| span.is_replay);
+                    let interval_index = inherited_index.unwrap_or_else(|| {
+                        intervals.push(create_interval(span.start_position, span.start_ns));
+                        intervals.len() - 1
+                    });
+                    let interval = &mut intervals[interval_index];
+                    *interval = create_interval(interval.start_position, interval.start_ns);
+                    if span.end_position == NEVER || span.is_joined {
+                        open_indices.insert((target, destination), interval_index);
+                    } else {
+                        (interval.end_position, interval.end_ns, interval.has_leave) =
+                            (span.end_position, span.end_ns, true);
+                    }
+                }
+            }
             for view in &connection.own_views {
                 let Some(group) = history.find_destination(view.group_key) else { continue };
                 if view.is_join {
-                    open_indices.insert(group, intervals[group].len());
-                    intervals[group].push(create_interval(view.position, view.time_ns));
-                } else if let Some(interval_index) = open_indices.remove(&group) {
+                    open_indices.entry((MEMBERSHIP, group)).or_insert_with(|| {
+                        intervals[group].push(create_interval(view.position, view.time_ns));
+                        intervals[group].len() - 1
+                    });
+                } else if let Some(interval_index) = open_indices.remove(&(MEMBERSHIP, group)) {
                     let interval = &mut intervals[group][interval_index];
                     (interval.end_position, interval.end_ns, interval.has_leave) = (view.position, view.time_ns, true);
                 }
+            }
+            if connection.is_resumed {
+                resumable_indices.insert(index, open_indices);
             }
         }
         Self(intervals)

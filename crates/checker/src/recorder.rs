@@ -8,6 +8,7 @@ use hashbrown::HashSet;
 use ordercast_wire::event::{Members, Message, NoticeReason, View};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
+use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -38,7 +39,7 @@ pub struct ConnectionOptions<'a> {
 /// One call of the client's send function.
 #[derive(Clone, Copy, Debug)]
 pub struct SendAttempt<'a, G> {
-    /// The number of earlier attempts on this connection, refused ones included. Put it in the payload.
+    /// The number of earlier attempts on this connection and its predecessors, refused ones included. Put it in the payload.
     pub send_index: u32,
     pub service: Service,
     /// Group names and direct addresses.
@@ -79,6 +80,8 @@ pub struct Recorder {
     connection_count: u32,
     /// The open connections that have received the tail marker.
     marked_connections: HashSet<ConnectionHandle>,
+    /// The keys of the destinations whose names the log has, so that the checker can match them with prefixes.
+    named_keys: HashSet<u64>,
     file: Option<(Box<dyn Write + Send>, PathBuf)>,
     write_error: Option<io::Error>,
 }
@@ -126,6 +129,12 @@ impl Recorder {
     pub fn record_send(&mut self, connection: ConnectionHandle, time_ns: u64, send: SendAttempt<'_, impl AsRef<str>>) {
         let content_hash = hash_content(send.service, send.groups.iter().map(AsRef::as_ref), send.payload);
         let flags = u64::from(send.service == Service::Safe) | u64::from(send.is_refused) << 1;
+        for group in send.groups.iter().map(AsRef::as_ref) {
+            if self.named_keys.insert(hash_name(group)) {
+                self.push_header(kind::GROUP_NAME, connection, time_ns);
+                self.push_text(group);
+            }
+        }
         self.push_header(kind::SEND, connection, time_ns);
         self.words.extend([content_hash | u64::from(send.send_index), send.tag, flags, send.groups.len() as u64]);
         self.words.extend(send.groups.iter().map(|group| hash_name(group.as_ref())));
@@ -152,10 +161,67 @@ impl Recorder {
     /// Records a delivery in 32 bytes. `send_index` is the one that the sender put in the payload.
     #[inline]
     pub fn record_delivery(&mut self, connection: ConnectionHandle, time_ns: u64, send_index: u32, message: &Message) {
-        let content_hash = hash_content(message.content.service, message.content.groups, message.content.payload);
         let is_in_tail = !self.marked_connections.is_empty() && self.marked_connections.contains(&connection);
         self.push_header(if is_in_tail { kind::TAIL_DELIVERY } else { kind::DELIVERY }, connection, time_ns);
-        self.words.extend([content_hash | u64::from(send_index), message.sender.connection_id, message.position]);
+        self.push_message(send_index, message);
+    }
+
+    /// Like [`Recorder::record_delivery`], for a REPLAYED frame.
+    pub fn record_replayed_delivery(
+        &mut self,
+        connection: ConnectionHandle,
+        time_ns: u64,
+        send_index: u32,
+        message: &Message,
+    ) {
+        self.push_header(kind::REPLAYED_DELIVERY, connection, time_ns);
+        self.push_message(send_index, message);
+    }
+
+    /// Records a SUBSCRIBE, which includes the joins of its groups, or an UNSUBSCRIBE. `generation` is that of WELCOME.
+    pub fn record_subscription_request(
+        &mut self,
+        connection: ConnectionHandle,
+        time_ns: u64,
+        generation: u64,
+        request: &SubscriptionRequest,
+    ) {
+        let mut frame = Vec::new();
+        request.write(&mut frame);
+        self.push_header(kind::SUBSCRIPTION_REQUEST, connection, time_ns);
+        self.words.push(generation);
+        self.push_bytes(&frame);
+    }
+
+    /// Records any such event except a replayed message.
+    pub fn record_subscription_event(&mut self, connection: ConnectionHandle, time_ns: u64, event: &SubscriptionEvent) {
+        assert!(!matches!(event, SubscriptionEvent::Replayed(_)), "a replayed message needs record_replayed_delivery");
+        let mut frame = Vec::new();
+        event.write(&mut frame);
+        self.push_header(kind::SUBSCRIPTION_EVENT, connection, time_ns);
+        self.push_bytes(&frame);
+    }
+
+    /// Records that `connection`, which has no other record yet, resumes the client's previous connection. It must then
+    /// subscribe after that one's cursor to all of its groups and prefixes, and continues its `send_index`.
+    pub fn record_predecessor(&mut self, connection: ConnectionHandle, time_ns: u64, predecessor: ConnectionHandle) {
+        self.push_header(kind::PREDECESSOR, connection, time_ns);
+        self.words.push(predecessor.0.into());
+    }
+
+    /// Records an OUTCOME, or that the predecessors have no unconfirmed request. It precedes every accepted send.
+    ///
+    /// `first_resent_index` is the `send_index` of the first message that the connection has to send again, or if there
+    /// is none, of its next attempt. It is `None` if the outcome is unknown.
+    pub fn record_outcome(&mut self, connection: ConnectionHandle, time_ns: u64, first_resent_index: Option<u32>) {
+        self.push_header(kind::OUTCOME, connection, time_ns);
+        self.words.push(first_resent_index.map_or(u64::MAX, u64::from));
+    }
+
+    /// Records that the connection has accepted a predecessor's message again, with the same payload.
+    pub fn record_resend(&mut self, connection: ConnectionHandle, time_ns: u64, send_index: u32) {
+        self.push_header(kind::RESEND, connection, time_ns);
+        self.words.push(send_index.into());
     }
 
     /// Records the end of the connection's gap-free events.
@@ -220,11 +286,21 @@ impl Recorder {
         self.words.push(u64::from(record_kind) | u64::from(connection.0) << 8 | u64::from(delta_ns as u32) << 32);
     }
 
+    #[inline]
+    fn push_message(&mut self, send_index: u32, message: &Message) {
+        let content_hash = hash_content(message.content.service, message.content.groups, message.content.payload);
+        self.words.extend([content_hash | u64::from(send_index), message.sender.connection_id, message.position]);
+    }
+
     fn push_text(&mut self, text: &str) {
-        self.words.push(text.len() as u64);
+        self.push_bytes(text.as_bytes());
+    }
+
+    fn push_bytes(&mut self, bytes: &[u8]) {
+        self.words.push(bytes.len() as u64);
         let start = self.words.len();
-        self.words.resize(start + text.len().div_ceil(8), 0);
-        self.words[start..].as_mut_bytes()[..text.len()].copy_from_slice(text.as_bytes());
+        self.words.resize(start + bytes.len().div_ceil(8), 0);
+        self.words[start..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
     }
 
     /// Appends a count, then the id, the key of the name and the suspension flag of each daemon in `members`.

@@ -8,6 +8,7 @@ use crate::daemons::DaemonTable;
 use crate::faults::FaultIndex;
 use crate::history::{History, ViewEntry};
 use crate::log::{SetHash, hash_name};
+use crate::readers::Readers;
 use crate::timeline::{Event, EventKind};
 use crate::violation::Findings;
 
@@ -43,11 +44,12 @@ struct Replay<'a> {
     findings: &'a mut Findings,
     /// Indexed by destination.
     groups: Vec<Group>,
+    readers: Readers<'a>,
     daemons: DaemonTable,
     daemon_group: Option<usize>,
 }
 
-/// Calls `visit` with each event and each connection that is a member at its position.
+/// Calls `visit` with each event and each connection that is a member or another reader at its position.
 /// Returns the number of safe messages checked against P7.1.
 pub(crate) fn replay_events(
     history: &History,
@@ -59,7 +61,7 @@ pub(crate) fn replay_events(
     let mut replay = Replay::new(history, findings);
     let connection_count = history.infos.len();
     let ignores_own: Vec<bool> = history.infos.iter().map(|info| !info.receives_own_messages).collect();
-    // For each connection, the last message with several destinations that it was visited for.
+    // For each connection, the last message with several destinations or other readers that it was visited for.
     let mut visited_indices = vec![usize::MAX; connection_count];
     let mut safe_during_fault_count = 0;
     for (event_index, event) in events.iter().enumerate() {
@@ -70,7 +72,10 @@ pub(crate) fn replay_events(
                     replay.daemons.check_suspension_views(history, &replay.groups, event.position, replay.findings);
                 }
                 let excluded = if ignores_own[sender] { sender } else { usize::MAX };
-                if let Some(destination) = event.get_single_agreed_destination() {
+                replay.readers.advance_position(event.generation, event.position);
+                if let Some(destination) = event.get_single_agreed_destination()
+                    && replay.readers.list_readers(destination).is_empty()
+                {
                     replay.visit_recipients(destination, event, excluded, |member| visit(event, member));
                 } else {
                     let send = &history.sends[sender][send_index];
@@ -107,7 +112,14 @@ impl<'a> Replay<'a> {
             }
         }
         let daemon_group = history.find_destination(hash_name(DAEMON_GROUP));
-        Self { history, findings, groups, daemons: DaemonTable::default(), daemon_group }
+        Self {
+            history,
+            findings,
+            groups,
+            readers: Readers::new(history),
+            daemons: DaemonTable::default(),
+            daemon_group,
+        }
     }
 
     fn is_daemon_table_current(&self, position: u64) -> bool {
@@ -125,7 +137,8 @@ impl<'a> Replay<'a> {
             }
         } else {
             let members = self.groups[destination].members.iter().map(|member| member.connection as usize);
-            members.filter(|&member| member != excluded).for_each(visit);
+            let readers = self.readers.list_readers(destination).iter().map(|&reader| reader as usize);
+            members.chain(readers).filter(|&member| member != excluded).for_each(visit);
         }
     }
 

@@ -58,7 +58,8 @@ impl Analysis {
                 };
             history.visit_deliveries(log, connection_range.start, |delivery| {
                 if let Some((sender, _)) = delivery.send {
-                    visit_sample(sender, delivery.id.send_index as usize, delivery.recipient, Some(delivery.time_ns));
+                    let send_index = delivery.id.send_index - history.first_send_indices[sender];
+                    visit_sample(sender, send_index as usize, delivery.recipient, Some(delivery.time_ns));
                 }
             })?;
             if !tail_deliveries.is_empty() {

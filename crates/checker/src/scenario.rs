@@ -73,6 +73,9 @@ pub struct Scenario {
     pub liveness_timeout_ns: Option<u64>,
     /// Reformations since the cluster formed, if known. Checked if every fault is a short pause (P10.3).
     pub reformation_count: Option<u64>,
+    /// For this long after a connection's last event, its successor must get every message and a known outcome.
+    /// Zero if the history can be short of memory.
+    pub history_duration_ns: u64,
     /// The largest difference between two recorders' clocks, or between a fault's recorded and real times.
     pub clock_error_ns: u64,
 }
@@ -90,6 +93,7 @@ impl Scenario {
             ring_losses: Vec::new(),
             liveness_timeout_ns: None,
             reformation_count: None,
+            history_duration_ns: 0,
             clock_error_ns: 0,
         }
     }

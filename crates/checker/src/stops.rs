@@ -54,6 +54,7 @@ pub(crate) fn check_cluster_stops(
                     && recipient.end_ns >= stop.start_ns
                     && interval.start_ns.saturating_add(clock_error_ns) < send.send_ns
                     && !interval.has_leave
+                    && history.connections[interval.connection].is_live()
                     && send.get_position().is_none_or(|position| position >= interval.end_position)
             };
             if let Some(interval) = memberships.list_intervals(history, sender, send).find(is_missed) {

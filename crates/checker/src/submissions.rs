@@ -160,6 +160,11 @@ impl<'a> Submissions<'a> {
         if self.info.is_survivor() {
             return self.check_undelivered("P4.2", NEVER);
         }
+        let max_position = removal.map_or(NEVER, |view| view.position);
+        if self.connection.is_confirmed {
+            return self.check_undelivered("P5.3", max_position);
+        }
+        self.undelivered.retain(|&(send_index, _)| send_index < self.connection.submitted_count);
         if !matches!(self.info.end, End::Closed | End::Notice(NoticeReason::DaemonStopped)) {
             return;
         }
@@ -183,7 +188,7 @@ impl<'a> Submissions<'a> {
         };
         self.undelivered
             .retain(|&(send_index, _)| is_confirmed || !may_be_lost(sends[send_index].send_ns..deadline_ns));
-        self.check_undelivered("P4.6", removal.map_or(NEVER, |view| view.position));
+        self.check_undelivered("P4.6", max_position);
     }
 
     /// The undelivered sends had to be ordered before `max_position`. None may have a certainly eligible recipient.
@@ -242,17 +247,21 @@ impl<'a> Submissions<'a> {
     }
 }
 
-/// Checks that the messages of successive connections with one name do not interleave (P3.3).
+/// Checks that the messages of successive connections with one name, or of a connection and its predecessors, do not interleave (P3.3).
 fn check_reconnects(history: &History, findings: &mut Findings) {
     let mut senders: Vec<usize> = (0..history.infos.len()).collect();
     senders.sort_by_key(|&sender| history.infos[sender].open_ns);
     let mut last_messages = HashMap::new();
     for sender in senders {
-        let (info, connection) = (&history.infos[sender], &history.connections[sender]);
+        let root = history.list_predecessors(sender).last().unwrap_or(sender);
         let sends = history.sends[sender].iter().enumerate();
         let mut messages = sends.filter_map(|(send_index, send)| Some((send.get_position()?, sender, send_index)));
         let Some(first) = messages.next() else { continue };
-        let key = (info.client_name.as_str(), connection.daemon_key, connection.generation);
+        let key = (
+            history.infos[root].client_name.as_str(),
+            history.connections[root].daemon_key,
+            history.connections[sender].generation,
+        );
         if let Some(old) = last_messages.insert(key, messages.next_back().unwrap_or(first))
             && old > first
         {

@@ -7,7 +7,7 @@ use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::lease::GROUP_SUFFIX;
 
 use crate::faults::FaultIndex;
-use crate::history::{History, SendEntry};
+use crate::history::{History, NEVER, SendEntry};
 use crate::log::TailDelivery;
 use crate::violation::Findings;
 use crate::{End, Predicate};
@@ -95,6 +95,12 @@ impl<'a> TailCheck<'a> {
                 start_times.insert(group, view.time_ns);
             } else {
                 start_times.remove(&group);
+            }
+        }
+        let connection = &history.connections[recipient];
+        for span in connection.list_spans().filter(|span| span.end_position == NEVER && connection.is_live()) {
+            for &destination in &span.destinations {
+                start_times.entry(destination as usize).or_insert(span.start_ns);
             }
         }
         Self { history, findings, recipient, start_times }

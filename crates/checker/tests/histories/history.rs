@@ -5,6 +5,7 @@ use ordercast_checker::{
 };
 use ordercast_wire::event::{Member, Members, Message, View, ViewCause};
 use ordercast_wire::request::{Content, Service};
+use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct SentMessage {
@@ -33,20 +34,31 @@ pub struct ViewItem {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Item {
-    Send { message: SentMessage, is_refused: bool },
+    Send {
+        message: SentMessage,
+        is_refused: bool,
+    },
     Join(String),
     Leave(String),
     JoinRefusal(String),
     Delivery(u64, SentMessage),
     View(u64, ViewItem),
     TailMarker,
+    /// With the connection's generation.
+    Subscribe(u64, SubscriptionRequest<'static>),
+    Subscription(SubscriptionEvent<'static>),
+    Replayed(u64, SentMessage),
+    /// The index of a connection in the same log.
+    Predecessor(usize),
+    Outcome(Option<u32>),
+    Resend(u32),
     End(End),
 }
 
 impl Item {
     pub fn get_position(&self) -> Option<u64> {
         match self {
-            Self::Delivery(position, _) | Self::View(position, _) => Some(*position),
+            Self::Delivery(position, _) | Self::Replayed(position, _) | Self::View(position, _) => Some(*position),
             _ => None,
         }
     }
@@ -113,17 +125,14 @@ fn record_item(recorder: &mut Recorder, handle: ConnectionHandle, time_ns: u64, 
         Item::Join(group) => recorder.record_join(handle, time_ns, group),
         Item::Leave(group) => recorder.record_leave(handle, time_ns, group),
         Item::JoinRefusal(group) => recorder.record_join_refusal(handle, time_ns, group),
-        Item::Delivery(position, message) => {
+        Item::Delivery(position, message) | Item::Replayed(position, message) => {
             let mut encoded = Vec::new();
             Content::write(&mut encoded, message.service, &message.groups, &message.payload);
             let sender = Member { connection_id: message.sender_id, is_suspended: false, name: "sender@daemon" };
             let content = Content::decode(&encoded).unwrap();
-            recorder.record_delivery(
-                handle,
-                time_ns,
-                message.send_index,
-                &Message { position: *position, sender, content },
-            );
+            let is_replayed = matches!(item, Item::Replayed(..));
+            let record = if is_replayed { Recorder::record_replayed_delivery } else { Recorder::record_delivery };
+            record(recorder, handle, time_ns, message.send_index, &Message { position: *position, sender, content });
         }
         Item::View(position, ViewItem { generation, group, cause, changed, snapshot }) => {
             let (changed, snapshot) = (encode_members(changed), encode_members(snapshot));
@@ -132,6 +141,13 @@ fn record_item(recorder: &mut Recorder, handle: ConnectionHandle, time_ns: u64, 
             recorder.record_view(handle, time_ns, &view);
         }
         Item::TailMarker => recorder.record_tail_marker(handle, time_ns),
+        Item::Subscribe(generation, request) => {
+            recorder.record_subscription_request(handle, time_ns, *generation, request)
+        }
+        Item::Subscription(event) => recorder.record_subscription_event(handle, time_ns, event),
+        Item::Predecessor(index) => recorder.record_predecessor(handle, time_ns, ConnectionHandle(*index as u32)),
+        Item::Outcome(first_resent_index) => recorder.record_outcome(handle, time_ns, *first_resent_index),
+        Item::Resend(send_index) => recorder.record_resend(handle, time_ns, *send_index),
         Item::End(end) => recorder.record_end(handle, time_ns, *end),
     }
 }

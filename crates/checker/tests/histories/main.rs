@@ -4,5 +4,6 @@ mod history;
 mod model;
 mod predicates;
 mod random;
+mod resumption;
 mod samples;
 mod tails;

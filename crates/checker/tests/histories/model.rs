@@ -6,6 +6,7 @@ use ordercast_checker::{Analysis, End, Fault, FaultKind, Scenario};
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
+use ordercast_wire::subscription::Prefix;
 
 use crate::history::{Client, Item, SentMessage, ViewItem, ViewMember, check_clients};
 
@@ -18,6 +19,8 @@ pub struct Model {
     pub time_ns: u64,
     /// The position of the latest event.
     pub position: u64,
+    /// The live subscriptions, each with its connection.
+    pub prefixes: Vec<(usize, Prefix<'static>)>,
     generation: u64,
     last_id: u64,
     groups: BTreeMap<String, Vec<ViewMember>>,
@@ -30,7 +33,16 @@ pub fn format_daemon_name(daemon: usize) -> String {
 impl Model {
     pub fn new() -> Self {
         let (clients, scenario, groups) = (Vec::new(), Scenario::new(DAEMON_COUNT), BTreeMap::new());
-        let mut model = Self { clients, scenario, time_ns: 0, position: 0, generation: 1_000, last_id: 0, groups };
+        let mut model = Self {
+            clients,
+            scenario,
+            time_ns: 0,
+            position: 0,
+            prefixes: Vec::new(),
+            generation: 1_000,
+            last_id: 0,
+            groups,
+        };
         model.start_generation();
         model
     }
@@ -159,8 +171,11 @@ impl Model {
     pub fn order_message(&mut self, message: &SentMessage) -> u64 {
         self.position += 2;
         for client in 0..self.clients.len() {
-            let is_addressed =
-                |group: &String| self.is_member(client, group) || *group == self.format_direct_address(client);
+            let is_addressed = |group: &String| {
+                self.is_member(client, group)
+                    || *group == self.format_direct_address(client)
+                    || self.prefixes.iter().any(|(reader, prefix)| *reader == client && prefix.matches_group(group))
+            };
             let is_ignored =
                 self.clients[client].id == message.sender_id && !self.clients[client].receives_own_messages;
             if self.clients[client].is_open() && !is_ignored && message.groups.iter().any(is_addressed) {
@@ -237,6 +252,12 @@ impl Model {
         for client in self.clients.iter_mut().filter(|client| client.is_open()) {
             client.items.push((self.time_ns + 1_000, Item::End(End::Drained)));
         }
+    }
+
+    /// A connection and its predecessors must be in one log.
+    pub fn check_history_in_one_log(&mut self) -> Analysis {
+        self.drain_connections();
+        check_clients(&self.clients, &self.scenario, 1)
     }
 
     pub fn check_history(&mut self) -> Analysis {

@@ -1,17 +1,20 @@
 //! The first pass over the logs: indexes connections, sends and views, and validates each receive order.
 
+mod resumption;
+
 use std::io;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use ordercast_wire::event::{Member, ViewCause};
+use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest};
 
 use crate::history::{
     Connection, ConnectionInfo, GroupRequest, History, NEVER, OwnView, SendEntry, ViewEntry, map_in_parallel,
 };
 use crate::log::{Log, Record, ViewRecord, hash_name};
 use crate::violation::Findings;
-use crate::{ConnectionOptions, End, Summary};
+use crate::{ConnectionOptions, End, Summary, readers};
 
 const MAX_LOADER_COUNT: usize = 32;
 
@@ -25,6 +28,8 @@ struct Loader {
     delivery_count: u64,
     view_count: u64,
     refused_count: u64,
+    replayed_count: u64,
+    resent_count: u64,
     findings: Findings,
 }
 
@@ -41,7 +46,11 @@ pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut
         let loader = loader?;
         let start = history.infos.len();
         history.infos.extend(loader.history.infos);
-        history.connections.extend(loader.history.connections);
+        history.connections.extend(loader.history.connections.into_iter().map(|connection| Connection {
+            predecessor: connection.predecessor.map(|handle| start + handle),
+            ..connection
+        }));
+        history.first_send_indices.extend(loader.history.first_send_indices);
         history.sends.extend(loader.history.sends);
         history.group_names.extend(loader.history.group_names);
         history.has_invalid_positions |= loader.history.has_invalid_positions;
@@ -52,6 +61,8 @@ pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut
         summary.delivery_count += loader.delivery_count;
         summary.view_count += loader.view_count;
         summary.refused_count += loader.refused_count;
+        summary.replayed_count += loader.replayed_count;
+        summary.resent_count += loader.resent_count;
         findings.merge_findings(loader.findings);
     }
     history.logs = logs.into_iter().zip(connection_ranges).collect();
@@ -83,6 +94,19 @@ fn build_indices(history: &mut History, findings: &mut Findings) {
             history.connections[member as usize].changing_views.push(view_index);
         }
     }
+    history.generation_ids.extend(history.connections.iter().filter_map(|connection| connection.reported_generation));
+    history.generation_ids.sort_unstable();
+    history.generation_ids.dedup();
+    for index in (0..history.connections.len()).rev() {
+        let connection = &history.connections[index];
+        let has_replay = connection.subscriber.as_ref().is_some_and(|subscriber| subscriber.has_replay_started);
+        let is_resumed =
+            (has_replay && !connection.has_gap()) || (connection.end_position == 0 && connection.is_resumed);
+        if let Some(predecessor) = connection.predecessor {
+            history.connections[predecessor].is_resumed = is_resumed;
+        }
+    }
+    readers::resolve_spans(history);
 }
 
 impl ViewEntry {
@@ -146,9 +170,20 @@ impl Loader {
         };
         match record {
             Record::Open(_) => {}
-            Record::Delivery { position, .. } => {
+            Record::Delivery { position, is_replayed, .. } => {
+                connection.last_message_position = position;
+                if is_replayed && !connection.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_replaying()) {
+                    self.report_frame(handle, ("P9.1", "a replayed message outside a replay, at position"), &position);
+                } else if !is_replayed && !connection.is_live() {
+                    self.report_frame(
+                        handle,
+                        ("P8.4", "a live message before the end of its replay, at position"),
+                        &position,
+                    );
+                }
                 self.delivery_count += 1;
-                self.add_event(handle, time_ns, position);
+                self.replayed_count += u64::from(is_replayed);
+                self.add_event(handle, time_ns, position, is_replayed);
             }
             Record::View(view) => self.add_view(handle, time_ns, view),
             Record::TailMarker if connection.tail.is_some() => self.report_event_after_marker(handle, "another marker"),
@@ -159,9 +194,13 @@ impl Loader {
             }
             Record::Send { send_index, content_hash, tag, is_safe, is_refused, group_keys } => {
                 let sends = &mut history.sends[handle];
-                if send_index as usize != sends.len() {
+                let expected_index = history.first_send_indices[handle] + sends.len() as u32;
+                if send_index != expected_index {
                     let info = &history.infos[handle];
-                    return create_error(format!("{info} recorded send_index {send_index}, expected {}", sends.len()));
+                    return create_error(format!("{info} recorded send_index {send_index}, expected {expected_index}"));
+                }
+                if !is_refused {
+                    connection.submitted_count = sends.len() + 1;
                 }
                 let destination = if let [key] = group_keys {
                     *key
@@ -184,14 +223,43 @@ impl Loader {
                     has_survivor_delivery: false.into(),
                 });
             }
-            Record::Request { group, is_join } => {
-                let (group_key, min_position) = (hash_name(group), connection.end_position);
-                history.group_names.entry(group_key).or_insert_with(|| group.to_owned());
-                let earlier_send_count = history.sends[handle].len();
-                connection.requests.push(GroupRequest { earlier_send_count, min_position, group_key, is_join });
+            Record::Request { group, is_join } => self.add_group_request(handle, group, is_join),
+            Record::GroupName(group) => _ = history.group_names.insert(hash_name(group), group.to_owned()),
+            Record::SubscriptionRequest { generation, frame } => {
+                self.add_subscription_request(
+                    handle,
+                    generation,
+                    SubscriptionRequest::decode(frame).map_err(io::Error::other)?,
+                );
+            }
+            Record::SubscriptionEvent { frame } => {
+                self.add_subscription_event(
+                    handle,
+                    time_ns,
+                    SubscriptionEvent::decode(frame).map_err(io::Error::other)?,
+                );
+            }
+            Record::Predecessor { handle: predecessor } if predecessor < handle => {
+                self.add_predecessor(handle, predecessor)
+            }
+            Record::Predecessor { .. } => {
+                return create_error(format!("{} precedes its predecessor", history.infos[handle]));
+            }
+            Record::Outcome { first_resent_index: Some(send_index) } => self.add_known_outcome(handle, send_index),
+            Record::Outcome { first_resent_index: None } => connection.unknown_outcome_ns = Some(time_ns),
+            Record::Resend { send_index } => {
+                let index = send_index.wrapping_sub(history.first_send_indices[handle]) as usize;
+                if index >= history.sends[handle].len() {
+                    return create_error(format!("no outcome lets {} resend {send_index}", history.infos[handle]));
+                }
+                connection.submitted_count = index + 1;
+                self.resent_count += 1;
             }
             Record::JoinRefusal { group } => {
                 let (requests, group_key) = (&mut connection.requests, hash_name(group));
+                if let Some(subscriber) = &mut connection.subscriber {
+                    subscriber.handle_join_refusal(group_key, connection.end_position, time_ns);
+                }
                 match requests.iter().rposition(|request| request.is_join && request.group_key == group_key) {
                     Some(index) => drop(requests.remove(index)),
                     None => return create_error(format!("{} recorded no join of {group:?}", history.infos[handle])),
@@ -207,6 +275,13 @@ impl Loader {
         Ok(())
     }
 
+    fn add_group_request(&mut self, handle: usize, group: &str, is_join: bool) {
+        let (connection, group_key) = (&mut self.history.connections[handle], hash_name(group));
+        self.history.group_names.entry(group_key).or_insert_with(|| group.to_owned());
+        let (earlier_send_count, min_position) = (connection.submitted_count, connection.end_position);
+        connection.requests.push(GroupRequest { earlier_send_count, min_position, group_key, is_join });
+    }
+
     fn add_connection(&mut self, open_ns: u64, options: ConnectionOptions<'_>) {
         let ConnectionOptions { connection_id, client_name, daemon_name, receives_own_messages, is_slow_reader, tag } =
             options;
@@ -219,6 +294,7 @@ impl Loader {
             ..Connection::default()
         });
         self.history.sends.push(Vec::new());
+        self.history.first_send_indices.push(0);
         self.history.infos.push(ConnectionInfo {
             connection_id,
             client_name: client_name.to_owned(),
@@ -233,7 +309,7 @@ impl Loader {
     }
 
     #[inline]
-    fn add_event(&mut self, handle: usize, time_ns: u64, position: u64) {
+    fn add_event(&mut self, handle: usize, time_ns: u64, position: u64, is_replayed: bool) {
         let (connection, info) = (&mut self.history.connections[handle], &self.history.infos[handle]);
         if position < connection.end_position {
             self.history.has_invalid_positions = true;
@@ -248,10 +324,10 @@ impl Loader {
                 format!("{info} received position {position} after its end ({:?})", info.end)
             });
         }
-        if connection.received_positions.count == 0 {
+        if connection.first_position == NEVER && !is_replayed {
             (connection.first_position, connection.first_event_ns) = (position, time_ns);
         }
-        connection.end_position = position.saturating_add(1);
+        (connection.end_position, connection.last_position_ns) = (position.saturating_add(1), time_ns);
         connection.received_positions.insert_value(position);
     }
 
@@ -267,7 +343,7 @@ impl Loader {
         if self.history.connections[handle].tail.is_some() {
             self.report_event_after_marker(handle, "a view");
         }
-        self.add_event(handle, time_ns, view.position);
+        self.add_event(handle, time_ns, view.position, false);
         let (connection, info) = (&mut self.history.connections[handle], &self.history.infos[handle]);
         let (position, group_key, is_join) = (view.position, view.group_key, view.cause == ViewCause::Join);
         if *connection.reported_generation.get_or_insert(view.generation) != view.generation {
@@ -278,6 +354,9 @@ impl Loader {
         }
         if (is_join || view.cause.is_removal()) && view.changed_ids.contains(&info.connection_id) {
             connection.own_views.push(OwnView { position, time_ns, group_key, is_join });
+            if is_join && let Some(subscriber) = &mut connection.subscriber {
+                subscriber.handle_join_view(group_key, position, time_ns);
+            }
             if is_join && view.snapshot.is_none() {
                 self.findings.add_violation("P8.2", &[info.connection_id], &[], || {
                     format!("the join view of {info} at position {position} has no snapshot")
