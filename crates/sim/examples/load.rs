@@ -69,6 +69,9 @@ struct Arguments {
     /// Changes the preset, such as daemon.applied_item_ns=250.
     #[arg(long = "host-set", value_name = "KEY=VALUE")]
     profile_overrides: Vec<Override>,
+    /// Also prints the rates, the longest waits and the events of every 50 ms.
+    #[arg(long)]
+    timeline: bool,
     /// Records the clients' histories and checks them.
     #[arg(long)]
     check: bool,
@@ -149,6 +152,9 @@ fn main() -> Result<()> {
         }
     };
     print!("{report}");
+    if arguments.timeline {
+        print!("{}", report.timeline);
+    }
     if let Some(path) = &arguments.report {
         fs::write(path, serde_json::to_string_pretty(&report)?).with_context(|| format!("cannot write {path:?}"))?;
     }

@@ -9,6 +9,8 @@ use crate::workload::{Action, Fault, Target, Workload};
 /// Daemon indices.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Replicas {
+    /// The first ring member in token order.
+    pub leader: Option<usize>,
     pub ring: Vec<usize>,
     /// The replicas outside the ring.
     pub followers: Vec<usize>,
@@ -37,7 +39,7 @@ pub fn select_targets(
         Ok(indices)
     };
     let daemons = (0..workload.daemon_count).filter(|index| !candidates.excluded.contains(index));
-    let Replicas { ring, followers } = candidates.replicas;
+    let Replicas { leader, ring, followers } = candidates.replicas;
     let (ring_members, others): (Vec<_>, Vec<_>) = daemons.clone().partition(|index| ring.contains(index));
     let (other_replicas, leaves): (Vec<_>, Vec<_>) = others.iter().partition(|index| followers.contains(index));
     let mut targets = match (fault.target, fault.ring_member_count) {
@@ -51,6 +53,11 @@ pub fn select_targets(
         ]
         .concat(),
         (Target::TokenHolder, _) => draw_indices(ring_members, fault.count, "ring members")?,
+        (Target::Leader, _) => draw_indices(
+            ring_members.into_iter().filter(|&index| Some(index) == *leader).collect(),
+            fault.count,
+            "leaders",
+        )?,
         (Target::Replica, _) if followers.is_empty() => draw_indices(ring_members, fault.count, "replicas")?,
         (Target::Replica, _) => draw_indices(other_replicas, fault.count, "replicas outside the ring")?,
         (Target::Leaf, _) => draw_indices(leaves, fault.count, "leaves")?,
@@ -83,7 +90,7 @@ mod tests {
     fn select_with_followers(keys: &str, followers: &[usize]) -> Result<Vec<usize>> {
         let fault = format!("fault.1={{at_s=11, action='kill', {keys}}}");
         let workload = load_small_workload(&["failure_domain_count=4", &fault])?;
-        let replicas = &Replicas { ring: RING.into(), followers: followers.into() };
+        let replicas = &Replicas { leader: Some(RING[2]), ring: RING.into(), followers: followers.into() };
         let candidates = Candidates { replicas, excluded: &[0], previous: &[0] };
         select_targets(&workload, &workload.faults[1], &candidates, &mut Rng::with_seed(1))
     }
@@ -97,6 +104,7 @@ mod tests {
     #[test]
     fn each_target_selects_its_roles() {
         assert_eq!(select_indices("target='token_holder', count=4").unwrap(), [3, 6, 9, 12]);
+        assert_eq!(select_indices("target='leader'").unwrap(), [6]);
         assert_eq!(select_indices("target='previous'").unwrap(), [0]);
         assert_eq!(count_roles("target='leaf', count=7"), (0, 7));
         assert_eq!(count_roles("target='ring_majority'"), (3, 0));

@@ -49,6 +49,7 @@ impl Observer {
         if !report.status.ring.is_empty() {
             let followers = report.status.daemons.iter().filter(|daemon| daemon.role == Role::Replica);
             self.replicas = Replicas {
+                leader: report.status.ring.first().and_then(|name| parse_daemon_name(name)),
                 ring: report.status.ring.iter().filter_map(|name| parse_daemon_name(name)).collect(),
                 followers: followers.filter_map(|daemon| parse_daemon_name(&daemon.name)).collect(),
             };

@@ -46,6 +46,8 @@ pub(super) struct ClientTotals {
     pub delivery_count: u64,
     /// Of agreed and of safe messages, without those from or to a fault's target.
     pub latencies: [DurationRecorder; 2],
+    /// The longest of each since the last row of the timeline.
+    pub max_latencies: [Duration; 2],
     /// Since the start of the run.
     pub ordered_send_count: u64,
     pub disconnect_count: u64,
@@ -257,8 +259,9 @@ impl Clients {
         let WakeUp { client_count, event_count, sample_count, .. } = self.wake_ups.pop_front().expect("it has work");
         self.last_event_at = cpu.run_work(costs.wake_up_ns * client_count as f64 + costs.event_ns * event_count as f64);
         for (service, scheduled_at) in self.unread_samples.drain(..sample_count) {
-            self.totals.latencies[usize::from(service == Service::Safe)]
-                .record_sample(self.last_event_at - scheduled_at);
+            let (index, latency) = (usize::from(service == Service::Safe), self.last_event_at - scheduled_at);
+            self.totals.latencies[index].record_sample(latency);
+            self.totals.max_latencies[index] = self.totals.max_latencies[index].max(latency);
         }
         cpu.run_work(std::mem::take(&mut self.request_cost_ns));
     }

@@ -48,6 +48,11 @@ impl Environment {
         self.mailboxes.len()
     }
 
+    /// Every daemon reports the cluster's events. Returns one that no fault has targeted.
+    pub fn select_observer(&self) -> HostIndex {
+        (0..self.get_host_count()).rfind(|host| !self.targeted_hosts.contains(host)).unwrap_or(0)
+    }
+
     pub fn lock_mailbox(&self, host: HostIndex) -> MutexGuard<'_, Vec<Packet>> {
         self.mailboxes[host].lock().expect("no thread has panicked")
     }

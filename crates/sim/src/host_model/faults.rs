@@ -13,7 +13,9 @@ use ordercast_workload::targets::{Candidates, Replicas, select_targets};
 use ordercast_workload::workload::{Action, Fault, Workload};
 
 use super::cluster::{LossRule, ModelCluster};
-use crate::{HostIndex, get_host_name};
+use crate::{HostIndex, get_host_name, parse_host_name};
+
+const MAX_NAMED_HOST_COUNT: usize = 10;
 
 struct FaultRecord {
     fault: Fault,
@@ -28,6 +30,27 @@ pub(super) struct Faults<'a> {
     pending: VecDeque<Fault>,
     records: Vec<FaultRecord>,
     rng: Rng,
+    /// One for each start and end of a fault. The caller takes them.
+    pub descriptions: Vec<String>,
+}
+
+/// Names each of a few `hosts` with its role.
+fn describe_hosts(cluster: &ModelCluster, hosts: &[HostIndex]) -> String {
+    let describe_host = |&index: &HostIndex| {
+        let host = &cluster.hosts[index];
+        let is_feeder = host.output_state.path.get_totals(Duration::ZERO).batch_counts["feed_down"] > 0;
+        let role = match host.get_role() {
+            Some(Role::RingMember) => "member",
+            Some(Role::Replica) if is_feeder => "relay",
+            Some(Role::Replica) => "follower",
+            Some(Role::Leaf) | None => "leaf",
+        };
+        format!("{} ({role})", get_host_name(index))
+    };
+    match hosts.len() {
+        ..=MAX_NAMED_HOST_COUNT => Vec::from_iter(hosts.iter().map(describe_host)).join(", "),
+        host_count => format!("{host_count} hosts"),
+    }
 }
 
 impl<'a> Faults<'a> {
@@ -40,7 +63,8 @@ impl<'a> Faults<'a> {
                 "a fault's action is {action:?}, but the model has only pause, kill, partition and loss"
             );
         }
-        Ok(Self { workload, pending, records: Vec::new(), rng: create_rng(workload.seed, Stream::FaultTargets) })
+        let rng = create_rng(workload.seed, Stream::FaultTargets);
+        Ok(Self { workload, pending, records: Vec::new(), rng, descriptions: Vec::new() })
     }
 
     /// Ends and starts the faults that are due.
@@ -61,14 +85,18 @@ impl<'a> Faults<'a> {
 
     fn start_fault(&mut self, cluster: &mut ModelCluster, fault: Fault) -> Result<()> {
         let [ring, followers] = [Role::RingMember, Role::Replica].map(|role| cluster.list_hosts_with_role(role));
+        let observer = cluster.hosts[cluster.environment.select_observer()].daemon.as_ref();
+        let leader_name = observer.and_then(|daemon| daemon.node.get_status().ring.into_iter().next());
+        let leader = leader_name.as_deref().map(parse_host_name);
         let active_records = self.records.iter().filter(|record| record.ended_at.is_none());
         let candidates = Candidates {
-            replicas: &Replicas { ring, followers },
+            replicas: &Replicas { leader, ring, followers },
             excluded: &Vec::from_iter(active_records.flat_map(|record| record.hosts.clone())),
             previous: self.records.last().map_or(&[], |record| &record.hosts),
         };
         let hosts = select_targets(self.workload, &fault, &candidates, &mut self.rng)?;
         cluster.environment.targeted_hosts.extend(&hosts);
+        self.descriptions.push(format!("{:?} of {}", fault.action, describe_hosts(cluster, &hosts)));
         match fault.action {
             Action::Pause => hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = Time::NEVER),
             Action::Kill => hosts.iter().for_each(|&host| cluster.hosts[host].kill_daemon(cluster.now)),
@@ -94,6 +122,7 @@ impl<'a> Faults<'a> {
                 continue;
             }
             record.ended_at = Some(now);
+            self.descriptions.push(format!("end of {:?}", record.fault.action));
             match record.fault.action {
                 Action::Pause => record.hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = now),
                 Action::Kill => record.hosts.iter().for_each(|&host| cluster.hosts[host].start_daemon(now)),

@@ -20,8 +20,10 @@ mod report;
 mod run;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 pub use profile::HostProfile;
 pub use replay::{Recording, ReplayReport};
 pub use report::{LatencyQuantiles, LoadReport, RoleUsage};
 pub use run::{LoadOptions, record_load, replay_load, run_load};
+pub use timeline::{Timeline, TimelineRow};

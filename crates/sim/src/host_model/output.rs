@@ -13,6 +13,7 @@ use super::clients::Clients;
 use super::cluster::Environment;
 use super::cpu::Cpu;
 use super::interface::{Interface, Packet};
+use super::timeline::StagePeaks;
 use crate::HostIndex;
 use crate::network::find_host;
 
@@ -23,6 +24,7 @@ const MAX_PACKET_BYTES: usize = 64_000;
 #[derive(Default)]
 pub(super) struct OutputState {
     pub path: PathRecorder,
+    pub stage_peaks: StagePeaks,
     pub events: Vec<(Time, Event)>,
     destinations: Vec<HostIndex>,
     /// The datagrams of the open packet, and the size of its first.
@@ -135,6 +137,7 @@ impl Output for ModelOutput<'_> {
 
     fn record_stage_delay(&mut self, stage: Stage, delay: Duration) {
         self.state.path.record_stage_delay(stage, delay);
+        self.state.stage_peaks.record_delay(stage, delay);
     }
 
     fn record_backpressure(&mut self, reason: BackpressureReason, duration: Duration) {

@@ -12,6 +12,7 @@ use super::clients::ClientTotals;
 use super::cluster::ModelCluster;
 use super::cpu::Thread;
 use super::host::HostUsage;
+use super::timeline::Timeline;
 
 /// The budgets of the data path, for `workloads/torvane.toml`. See `docs/host-model.md`.
 const MAX_FOLLOWER_BATCH_RATE: f64 = 5000.0;
@@ -51,6 +52,8 @@ pub struct LoadReport {
     pub real_member_item_ns: f64,
     /// The cluster's events since the start of the load, by kind and reason.
     pub event_counts: BTreeMap<String, u64>,
+    /// From the start of the load until its end.
+    pub timeline: Timeline,
 }
 
 /// From the scheduled time of an accepted send to each delivery, in milliseconds. Zero without samples.
@@ -79,7 +82,7 @@ pub struct RoleUsage {
 }
 
 impl LoadReport {
-    pub(super) fn new(cluster: &ModelCluster, usages: &[HostUsage], ordered_count: u64) -> Self {
+    pub(super) fn new(cluster: &ModelCluster, usages: &[HostUsage], ordered_count: u64, timeline: Timeline) -> Self {
         let interval = &cluster.environment.measured_interval;
         let duration_s = (interval.end - interval.start).as_secs_f64();
         let client_totals = || cluster.hosts.iter().map(|host| &host.clients.totals);
@@ -120,6 +123,7 @@ impl LoadReport {
                 / 1e3,
             real_member_item_ns: real_member_time.as_nanos() as f64 / member_item_count.max(1) as f64,
             event_counts: count_events(cluster),
+            timeline,
         }
     }
 }
@@ -129,10 +133,9 @@ fn sum_counter<'a>(usages: impl Iterator<Item = &'a HostUsage>, get_count: fn(&C
     usages.filter_map(|usage| usage.counters.as_ref()).map(|[start, end]| get_count(end) - get_count(start)).sum()
 }
 
-/// Every daemon reports the cluster's events, so this takes those of one that no fault has targeted.
 fn count_events(cluster: &ModelCluster) -> BTreeMap<String, u64> {
     let environment = &cluster.environment;
-    let observer = (0..cluster.hosts.len()).rfind(|host| !environment.targeted_hosts.contains(host)).unwrap_or(0);
+    let observer = environment.select_observer();
     let mut counts = BTreeMap::new();
     for (_, event) in
         cluster.hosts[observer].output_state.events.iter().filter(|(time, _)| *time >= environment.load_start)

@@ -18,6 +18,7 @@ use super::host::HostUsage;
 use super::profile::HostProfile;
 use super::replay::{Recording, Replay, ReplayReport};
 use super::report::LoadReport;
+use super::timeline::TimelineRecorder;
 use crate::{HostIndex, Parameters};
 
 /// For the formation, and for the initial joins.
@@ -45,6 +46,7 @@ struct Run<'a> {
     cluster: ModelCluster,
     schedule: Peekable<Schedule<'a>>,
     faults: Faults<'a>,
+    recorder: TimelineRecorder,
     report_progress: &'a (dyn Fn(Time, &str) + Sync),
 }
 
@@ -117,6 +119,7 @@ impl<'a> Run<'a> {
             faults: Faults::new(&plan.workload)?,
             cluster: ModelCluster::new(&parameters, profile, plan.format_group_names(), options.is_checked),
             schedule: Schedule::new(plan).peekable(),
+            recorder: TimelineRecorder::default(),
             report_progress,
         })
     }
@@ -138,7 +141,8 @@ impl<'a> Run<'a> {
         let is_drained = self.cluster.wait_until(options.drain_timeout, |cluster| cluster.is_idle(DRAIN_SILENCE));
         let drain_result = if is_drained { "the drain has ended" } else { "the drain has timed out" };
         (self.report_progress)(self.cluster.now, drain_result);
-        let report = LoadReport::new(&self.cluster, &usages, ordered_count);
+        let report =
+            LoadReport::new(&self.cluster, &usages, ordered_count, std::mem::take(&mut self.recorder.timeline));
         if options.is_checked {
             self.check_histories(if is_drained { End::Drained } else { End::DrainTimeout })?;
             (self.report_progress)(self.cluster.now, "the history has no violation");
@@ -158,6 +162,7 @@ impl<'a> Run<'a> {
         self.cluster.environment.load_start = self.cluster.now;
         self.cluster.environment.measured_interval = interval_start..interval_start + duration;
         self.cluster.begin_pauses();
+        self.recorder = TimelineRecorder::new(self.cluster.now);
         self.apply_load(interval_start, "warm-up")?;
         self.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
         let ordered_count = self.apply_load(interval_start + duration, "measured")?;
@@ -191,8 +196,10 @@ impl<'a> Run<'a> {
             while self.cluster.now < end {
                 if self.cluster.replay.is_none() {
                     self.faults.update_faults(&mut self.cluster)?;
+                    self.recorder.fault_events.append(&mut self.faults.descriptions);
                 }
                 self.run_slice(end.min(self.cluster.now + SLICE_DURATION));
+                self.recorder.update_rows(&mut self.cluster);
             }
             let rate = (self.count_ordered_sends() - start_count) as f64 / (end - start).as_secs_f64();
             (self.report_progress)(end, &format!("{phase}: {rate:.0} sends/s ordered"));

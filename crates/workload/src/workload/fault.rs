@@ -23,6 +23,7 @@ pub enum Target {
     #[default]
     Random,
     TokenHolder,
+    Leader,
     Previous,
     Replica,
     Leaf,
