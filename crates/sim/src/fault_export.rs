@@ -278,6 +278,7 @@ impl FaultRecord {
             Impairment::Loss(probability) => probability * self.hosts.len() as f64 <= MAX_MILD_LOSS,
             Impairment::Delay { max, .. } => is_short(max),
             Impairment::BurstLoss { .. } | Impairment::RateLimit { .. } | Impairment::BatchRateLimit { .. } => false,
+            Impairment::IdlePathDelay { delay, .. } => is_short(delay),
         };
         match &self.fault {
             Fault::SlowCpu(_, iteration_time) => is_short(4 * *iteration_time),

@@ -111,6 +111,8 @@ pub enum Impairment {
     RateLimit { kilobits_per_second: u64, queue_bytes: u64 },
     /// Like `RateLimit`, but it passes or drops each batch of a sender at once, as a shaper does with segmentation offload.
     BatchRateLimit { kilobits_per_second: u64, queue_bytes: u64 },
+    /// Holds a link's datagrams for `delay`, from the first one after `idle_time` without any.
+    IdlePathDelay { idle_time: Duration, delay: Duration },
 }
 
 /// Impairs the datagrams from `sources` to `destinations` that match `filter`.
@@ -286,6 +288,7 @@ impl Network {
     /// Returns the arrival times of the datagram and of its duplicate. Both are `None` if it is lost.
     pub fn draw_arrivals(&mut self, mut departure: Time, route: &Route) -> [Option<Time>; 2] {
         let rng = &mut self.rng;
+        let last_arrival = &mut self.last_arrivals[route.source * self.transmit_ends.len() + route.destination];
         let (mut extra_delay, mut duplicate_delay) = (Duration::ZERO, None);
         for active in self.rules.iter_mut().filter(|active| active.rule.matches(route)) {
             match active.rule.impairment {
@@ -311,11 +314,13 @@ impl Network {
                     };
                     departure = time;
                 }
+                Impairment::IdlePathDelay { idle_time, delay } if departure - *last_arrival > idle_time => {
+                    departure = departure + delay;
+                }
                 _ => {}
             }
         }
         let delay = self.parameters.delay + draw_duration(rng, Duration::ZERO, self.parameters.jitter);
-        let last_arrival = &mut self.last_arrivals[route.source * self.transmit_ends.len() + route.destination];
         *last_arrival = (departure + delay).max(*last_arrival);
         let arrival = *last_arrival + extra_delay;
         [Some(arrival), duplicate_delay.map(|delay| arrival + delay)]

@@ -6,6 +6,7 @@ mod echo_history;
 mod follower;
 mod incremental_drop;
 pub(crate) mod item_recovery;
+mod keepalive;
 mod lease;
 mod lease_expiry;
 mod member;
@@ -42,6 +43,7 @@ use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use follower::Follower;
 use incremental_drop::IncrementalDrop;
+use keepalive::Keepalives;
 use lease::NewVoters;
 pub(crate) use lease::estimate_voter_wait;
 pub(crate) use member::Member;
@@ -162,6 +164,7 @@ pub(crate) struct Replica {
     /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
     former_exchange: Option<(PayloadExchange, Time)>,
     pub lateness_meter: LatenessMeter,
+    keepalives: Keepalives,
     pub witness: Witness,
     incremental_drop: IncrementalDrop,
 }
@@ -176,6 +179,7 @@ impl Replica {
             min_feed_number: 0,
             former_exchange: None,
             lateness_meter: LatenessMeter::default(),
+            keepalives: Keepalives::default(),
             witness: Witness::default(),
             incremental_drop: IncrementalDrop::default(),
         }
@@ -317,7 +321,7 @@ impl Replica {
     ) {
         // A promise must show a stall of this process that has just ended.
         if matches!(message, RingMessage::Reformation(_)) {
-            self.measure_lateness(context);
+            self.poll_pings(context);
         }
         let Some(ring) = self.get_ring_mut() else { return };
         if let RingMessage::Stall(stall) = message {
@@ -543,13 +547,14 @@ impl Replica {
         }
     }
 
-    fn measure_lateness(&mut self, context: &mut Context) {
+    fn poll_pings(&mut self, context: &mut Context) {
         let has_feed_gap = matches!(&self.stage, Stage::Follower(follower) if follower.has_feed_gap(context));
         let (ring, upstream) = match &mut self.stage {
             Stage::Follower(follower) => (&mut follower.ring, &follower.upstream),
             Stage::Member(member) => (&mut member.ring, &member.upstream),
             _ => return,
         };
+        self.keepalives.poll_keepalive(context, &upstream.replicated.sequencer, self.incarnation);
         if !self.lateness_meter.poll_pings(context, ring, &upstream.replicated.sequencer, has_feed_gap) {
             return;
         }
@@ -607,7 +612,7 @@ impl Replica {
         if has_ended {
             self.replace_stage(context, Stage::None);
         }
-        self.measure_lateness(context);
+        self.poll_pings(context);
         self.announcement.take_if(|announcement| announcement.poll_output(context));
         if let Some((exchange, _)) = &mut self.former_exchange {
             exchange.receive_messages(context, None);

@@ -7,6 +7,7 @@ mod followers;
 mod former_roles;
 mod handover;
 mod holders;
+mod idle_paths;
 mod intake_window;
 mod origins;
 mod overload;
