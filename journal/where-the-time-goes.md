@@ -2,3 +2,56 @@
 
 **Question.** At 150,000 sends/s on 400 hosts, how long does each phase of a message take on the median host, on the 90th percentile and on the last one? What are those hosts doing meanwhile, and why are the last ones last?
 Does the load hold through `torvane-faults.toml`? One machine cannot tell: its limit is the wake-ups of 400 processes. Fewer hosts cannot either, because a follower's batches depend on the number of its peers, and the tail on the number of hosts.
+
+## Method
+
+400 virtual hosts of 2 cores, the first with 8, at a link MTU of 1,500 and a round trip of 2 ms. Their traffic passes a tunnel that uses the host's own cores. Hosts differ in speed by up to a factor of 2, and from day to day.
+Each host sampled `/proc/stat`, each thread's `schedstat` and its network counters once per second, and its daemon's [stages](../docs/data-path-metrics.md#stages) every 5 s. The stages overlap, and two of them include the way back.
+
+**The limit.** An agreed message needs 10 hops in series: to the upstream, to the backups and back, to a member, two for the commit, one on average for the token, two down the feeds, and one to the leaf. At 1 ms each, that is 10 ms.
+A safe message omits the backups, and then needs all 8 hops again for the acknowledgements and the release: 16 ms. Bytes add nothing at that scale, but batching does. A batch costs its two hosts 70 µs, so a follower can afford about 7,000 per second, or one per 4 ms to each of its 28 peers. Half an interval at three hops gives **16 ms for agreed messages, and 24 for safe ones.** This count is for hosts that never stall.
+The C probe, which has no encryption, clients or safe messages, shows what these hosts do to a simple design.
+
+## Before the changes of the feeds and the safe round
+
+The build is bc9bfbb0 with thin LTO. Each row is one unchecked run at 150,000 sends/s, with p50 / p99 in ms. None refused a send.
+
+| Run | Agreed | Safe |
+| --- | --- | --- |
+| The limit | 16 | 24 |
+| The probe, twice | 114 and over 500 / over 500, with 5% and 21% lost | |
+| `torvane.toml`, 20 s after a warm-up of 15 | 47 / 1,114 | 215 / 2,327 |
+| The same with 160 replicas, 12 s | 45 / 381 | 285 / 1,417 |
+| `torvane-faults.toml`, 58 s, targets included | 40 / 315 | 181 / 909 |
+
+The next two tables are for the first of our runs. Each cell has the median host, the 90th percentile and the last host. They cover 19 s, and omit the last 2 s, which had the longest waits.
+
+| Phase, ms | Limit | A host's typical message | Its slowest 1% | Why the last hosts were last |
+| --- | --- | --- | --- | --- |
+| Leaf to upstream, and back | 2 | 6.8, 10, 25 | 25, 39, 97 | Slower machines: 0.7 to 1.1 cores of steal time |
+| Intake | 2 | 3.3, 3.5, 3.6 | 8.4, 12, 43 | Waiting for its batch interval |
+| Backups | 2 | 5.9, 9.4, 17 | 19, 38, 122 | Slower machines, which then lost their role |
+| Ordering | 6 | **21, 35, 70** | **73, 130, 196** | Waiting for a feed, on hosts with 0.2 to 0.3 cores of steal time |
+| The commit, as a part of that | 3 | 5.2, 7.8, 7.8 | 20, 46, 46 | |
+| Payload wait | 0 | 0, 0, 1 | 17, 35, 113 | Waiting for another host's push |
+| Stream, and back | 4 | 4.4, 7.6, 13 | 28, 47, over 200 | Slower machines |
+| To the client | 0 | 0.2, 0.7, 1.7 | 3.9, 14, 83 | Slower machines |
+| Safe round | 10 | **124, 127, 136** | **285, 296, 336** | Every host waits for the same slowest path |
+
+| Cores of 2 | Ring member | Follower | Leaf |
+| --- | --- | --- | --- |
+| The daemon runs, with its system calls | 0.40, 0.53, 0.53 | 0.48, 0.53, 0.54 | 0.07, 0.09, 0.15 |
+| The tunnel sends and receives | 0.38, 0.44, 0.44 | 0.41, 0.42, 0.43 | 0.08, 0.11, 0.14 |
+| The clients run | 0.03, 0.04, 0.04 | 0.04, 0.05, 0.06 | 0.04, 0.06, 0.07 |
+| Steal time | 0.07, 0.39, 0.39 | 0.12, 0.28, 0.40 | 0.18, 0.75, 1.13 |
+| Disk | 0 | 0 | 0 |
+| Idle, on the median host | 0.69 | 0.55 | 1.53 |
+| The daemon waits for a core, in s/s | 0.29, 0.35, 0.35 | 0.30, 0.39, 0.42 | 0.02, 0.09, 0.29 |
+| Mbit/s out | 282, 325, 325 | 300, 346, 371 | 3, 3, 21 |
+| Batches/s | 5,600, 5,800, 5,800 | 5,200, 6,100, 6,900 | 280, 330, 1,400 |
+
+About 0.4 cores of a replica's host are in none of these rows, and were not attributed.
+
+- **A quarter of the hosts are busy, and the rest wait for them.** 160 replicas cut a follower's bytes by 38%, but its CPU time by only 9%: batches set the cost.
+- **The feeds are the longest phase, and have the longest tail.** The commit itself is a quarter of the ordering.
+- **The safe round is not a matter of stalls.** The longest stall was 88 ms, and the round's median is 124. It adds the worst feed, the worst leaf and the way back.
