@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use ordercast_core::status::Event;
+use ordercast_core::status::{DemotionReason, Event};
 use ordercast_sim::{Report, TraceLevel, run_operations, run_ring_loss, run_seed};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed.
+    /// The first seed. From 100,000,000, the multiples of 3 have hosts whose speeds differ and change.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// The number of seeds.
@@ -47,6 +47,8 @@ struct Totals {
     iteration_count: u64,
     /// Runs in which the leader has found a replica slow.
     replacement_run_count: u64,
+    /// Runs in which a follower has become surplus, as it does in an exchange of roles.
+    surplus_run_count: u64,
     /// The wall time and the seed.
     slowest_run: (Duration, u64),
     /// Datagrams by kind, which shows what the campaign has exercised.
@@ -62,6 +64,8 @@ impl Totals {
         self.iteration_count += report.iteration_count;
         self.replacement_run_count +=
             u64::from(report.events.iter().any(|reported| matches!(reported.event, Event::SlowReplica { .. })));
+        let is_surplus = |event: &Event| matches!(event, Event::Demotion { reason: DemotionReason::Surplus, .. });
+        self.surplus_run_count += u64::from(report.events.iter().any(|reported| is_surplus(&reported.event)));
         for (kind, count) in &report.datagram_counts {
             *self.datagram_counts.entry(kind).or_default() += count;
         }
@@ -113,6 +117,7 @@ fn main() -> ExitCode {
     println!("{virtual_time:.0?} of virtual time, {iteration_count} iterations, {delivery_count} deliveries");
     println!("{} deliveries followed a tail marker", totals.tail_delivery_count);
     println!("a replica was slow in {} runs", totals.replacement_run_count);
+    println!("a follower was surplus in {} runs", totals.surplus_run_count);
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);
     println!("{passed_count} seeds passed and {} failed in {:.1?}", failed_seeds.len(), start.elapsed());
     if failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -8,6 +8,7 @@ use ordercast_wire::event::ViewCause;
 
 use crate::Cluster;
 use crate::cluster::HostState;
+use crate::host_speeds::draw_reference_time;
 use crate::limits::check_counters;
 use crate::network::HostIndex;
 use crate::output::HostOutput;
@@ -101,7 +102,11 @@ impl Cluster {
             has_client_backlog: self.client_backlog_hosts.contains(&host),
             output_count: 0,
         };
-        self.reference_times.get(host).inspect(|&&reference_time| process.poll_cpu_sample(now, reference_time));
+        let reference_time = match self.parameters.has_random_speeds {
+            true => Some(draw_reference_time(self.parameters.seed, host, now)),
+            false => self.reference_times.get(host).copied(),
+        };
+        reference_time.inspect(|&reference_time| process.poll_cpu_sample(now, reference_time));
         let local_time = process.get_local_time(now);
         let read_budget = if std::mem::take(&mut process.skips_next_read) { 0 } else { self.parameters.read_budget };
         let mut read_count = 0;

@@ -19,6 +19,7 @@ mod fault_export;
 mod faults;
 mod founding_faults;
 pub mod host_model;
+mod host_speeds;
 mod limits;
 mod network;
 mod operations;
@@ -49,6 +50,7 @@ mod workload;
 pub use clients::{ConnectionIndex, SendCounts};
 pub use cluster::{Cluster, ReportedEvent};
 pub use faults::{Fault, FaultId};
+pub use host_speeds::FIRST_SEED_WITH_SPEEDS;
 pub use network::{
     Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,
 };

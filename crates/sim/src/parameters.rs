@@ -42,6 +42,8 @@ pub struct Parameters {
     pub allows_malformed_input: bool,
     /// Whether a replaced generation may order requests, as after a pause that every clock omits. It must confirm none.
     pub allows_lease_violation: bool,
+    /// Whether the hosts' CPU samples differ and change at random, in place of `Cluster::reference_times`.
+    pub has_random_speeds: bool,
     pub trace_level: TraceLevel,
 }
 
@@ -62,6 +64,7 @@ impl Parameters {
             defers_input: true,
             allows_malformed_input: false,
             allows_lease_violation: false,
+            has_random_speeds: false,
             trace_level: TraceLevel::Off,
         }
     }

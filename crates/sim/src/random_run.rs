@@ -6,6 +6,7 @@ use fastrand::Rng;
 use ordercast_core::{Settings, Tuning};
 
 use crate::founding_faults::run_founding_faults;
+use crate::host_speeds::has_random_speeds;
 use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
@@ -46,6 +47,7 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     let rng = &mut Rng::with_seed(seed);
     let mut parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
     parameters.tuning.replica_count = draw_replica_count(&mut Rng::with_seed(!seed), parameters.host_count);
+    parameters.has_random_speeds = has_random_speeds(seed);
     let bulk_client_count = if has_bulk_clients { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);

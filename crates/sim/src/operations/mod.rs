@@ -16,6 +16,7 @@ use ordercast_core::Settings;
 
 use self::checks::EpisodeRecord;
 use self::stops::StopScope;
+use crate::host_speeds::has_random_speeds;
 use crate::random::{draw_chance, draw_element, draw_log_duration, draw_subset, draw_weighted};
 use crate::random_faults::FaultSchedule;
 use crate::random_run::ReplayHint;
@@ -54,7 +55,7 @@ struct Operator {
 /// If the run violates a guarantee, or a node panics.
 pub fn run_operations(seed: u64, trace_level: TraceLevel) -> Report {
     let _hint = ReplayHint { seed, options: " --operations" };
-    let mut operator = Operator::start_cluster(Rng::with_seed(seed), trace_level);
+    let mut operator = Operator::start_cluster(seed, trace_level);
     for _ in 0..operator.rng.usize(1..=3) {
         match draw_weighted(&mut operator.rng, &PROCEDURE_WEIGHTS) {
             Procedure::RollingRestart => operator.restart_hosts_in_turn(),
@@ -69,8 +70,10 @@ pub fn run_operations(seed: u64, trace_level: TraceLevel) -> Report {
 }
 
 impl Operator {
-    fn start_cluster(mut rng: Rng, trace_level: TraceLevel) -> Self {
-        let parameters = Parameters { trace_level, ..draw_parameters(&mut rng) };
+    fn start_cluster(seed: u64, trace_level: TraceLevel) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let parameters =
+            Parameters { trace_level, has_random_speeds: has_random_speeds(seed), ..draw_parameters(&mut rng) };
         let Parameters { host_count, configured_host_count, .. } = parameters;
         let workload = WorkloadParameters {
             mean_interval: parameters.settings.suspicion_timeout / draw_element(&mut rng, &[1, 4, 4, 30]),

@@ -1,6 +1,7 @@
 //! Random runs with fixed seeds.
 
-use ordercast_sim::{Report, TraceLevel, run_operations, run_seed, run_seed_with_bulk_clients};
+use ordercast_core::status::{DemotionReason, Event};
+use ordercast_sim::{FIRST_SEED_WITH_SPEEDS, Report, TraceLevel, run_operations, run_seed, run_seed_with_bulk_clients};
 use rayon::prelude::*;
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
@@ -17,6 +18,15 @@ fn run_in_parallel(run_simulation: fn(u64, TraceLevel) -> Report, seeds: impl In
 #[test]
 fn quick_set_passes() {
     run_seeds(0..400);
+}
+
+/// Seeds with faults of followers, and random speeds.
+#[test]
+fn quick_set_with_exchanges_of_roles_passes() {
+    let seeds = (FIRST_SEED_WITH_SPEEDS..).filter(|seed| seed % 96 == 15).take(8);
+    let events = seeds.flat_map(|seed| run_seed(seed, TraceLevel::Off).events).map(|reported| reported.event);
+    let is_exchange = |event: &Event| matches!(event, Event::Demotion { reason: DemotionReason::Surplus, .. });
+    assert!(events.filter(is_exchange).count() > 0, "no follower was exchanged");
 }
 
 #[test]
