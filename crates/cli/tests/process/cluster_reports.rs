@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Connection, Service};
+use ordercast_daemon::admin::Role;
 use serde_json::{Value, json};
 
 use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value};
@@ -79,4 +80,18 @@ fn status_and_log_show_the_generation_in_one_form() {
     let generation = format!("{:016x}", cluster.query_status(0).unwrap().status.generation.unwrap());
     assert_contains(&cluster.run_command(0, &["status"], b""), &[&generation]);
     wait_for_value("the generation in the log", || cluster.read_log(0).find(&generation));
+}
+
+/// The first host becomes a leaf.
+#[test]
+fn status_lists_the_daemons_by_role() {
+    let mut cluster = TestCluster::start(4, &["ring_size=3"]);
+    for index in [0, 3] {
+        cluster.stop_daemon(index);
+        cluster.edit_config(index, |config| config.leaf_only = index == 0);
+        cluster.restart_daemon(index).unwrap();
+        cluster.wait_until_formed(TIMEOUT).unwrap();
+    }
+    let roles = Vec::from_iter(cluster.query_status(1).unwrap().status.daemons.iter().map(|daemon| daemon.role));
+    assert_eq!(roles, [Role::RingMember, Role::RingMember, Role::RingMember, Role::Leaf]);
 }

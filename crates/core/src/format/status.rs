@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DatagramLimit, DynamicSettings};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     RingMember,

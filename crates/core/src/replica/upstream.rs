@@ -68,6 +68,7 @@ impl Upstream {
         exchange: PayloadExchange,
     ) -> Self {
         context.detector_clock.begin_visits(context.now);
+        replicated.store.archive.own_incarnation = Some(incarnation);
         let mut progress_tracker = std::mem::take(&mut replicated.progress_tracker);
         progress_tracker.update_progress(context.now, &replicated.sequencer);
         let mut upstream = Self {

@@ -87,7 +87,8 @@ impl EventLoop {
     }
 
     fn get_status_report(&mut self) -> StatusReport {
-        let status = self.node.get_status().omit_outdated_states();
+        let mut status = self.node.get_status().omit_outdated_states();
+        status.daemons.sort_by_key(|daemon| daemon.role);
         let present_names: HashSet<_> = status.daemons.iter().map(|daemon| &daemon.name).collect();
         let hosts = &self.config.node.hosts;
         let unresolved_hosts = hosts.iter().filter(|host| host.address.is_none());

@@ -55,6 +55,8 @@ pub(crate) struct Archive {
     compacted_positions: Vec<(Slot, u64)>,
     /// The payloads of the items that were freed, here or before archiving. The caller takes them after each poll.
     pub freed_payloads: Vec<PayloadId>,
+    /// That of this daemon, once it is a replica.
+    pub own_incarnation: Option<u64>,
 }
 
 impl Archive {
@@ -66,7 +68,8 @@ impl Archive {
         copy_body: impl Fn(&Bytes) -> Bytes,
         has_payload: bool,
     ) {
-        self.usage.add_item(get_archived_bytes(item, &destinations, has_payload), destinations.iterate_slots());
+        let byte_count = get_archived_bytes(item, &destinations, has_payload, self.own_incarnation);
+        self.usage.add_item(byte_count, destinations.iterate_slots());
         self.items.push_item(item, destinations, copy_body);
     }
 
@@ -154,7 +157,7 @@ impl Archive {
             for item in items.iterate_items(0) {
                 if item.is_needed(sequencer) {
                     let has_payload = item.get_payload_ref().is_some_and(|payload| keeps_payload(&payload));
-                    let byte_count = get_archived_bytes(item, item.destinations, has_payload);
+                    let byte_count = get_archived_bytes(item, item.destinations, has_payload, self.own_incarnation);
                     kept_usage.add_item(byte_count, item.iterate_needing_daemons(sequencer));
                     self.kept_items.push_item(item, item.destinations.clone(), Bytes::clone);
                 } else {

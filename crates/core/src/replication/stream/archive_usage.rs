@@ -9,11 +9,21 @@ use crate::format::item_index::Item;
 pub(super) const BODY_OVERHEAD_BYTES: usize = 48;
 /// A holder's entry for one payload, while its hash table doubles and the old table still exists.
 pub(crate) const PAYLOAD_ENTRY_BYTES: usize = 256;
+/// An origin's entry for one of its messages, in a queue that has just doubled.
+const ORIGIN_ENTRY_BYTES: usize = 128;
 
 /// What `item` with `destinations` counts against `retention_bytes`. A payload counts only if this replica `has_payload`.
-pub(super) fn get_archived_bytes(item: Item, destinations: &DaemonSet, has_payload: bool) -> usize {
+/// A message of `own_incarnation` also has an entry among the origin's copies.
+pub(super) fn get_archived_bytes(
+    item: Item,
+    destinations: &DaemonSet,
+    has_payload: bool,
+    own_incarnation: Option<u64>,
+) -> usize {
     let word_count = if destinations.is_bitmap() { 4 + destinations.get_words().len() } else { 0 };
-    let byte_count = item.get_memory_bytes() + BODY_OVERHEAD_BYTES + word_count * size_of::<u64>();
+    let is_own = item.get_payload_id().is_some_and(|id| Some(id.incarnation) == own_incarnation);
+    let origin_bytes = if is_own { ORIGIN_ENTRY_BYTES } else { 0 };
+    let byte_count = item.get_memory_bytes() + BODY_OVERHEAD_BYTES + word_count * size_of::<u64>() + origin_bytes;
     match item.get_payload() {
         None => byte_count,
         Some(_) if has_payload => byte_count + PAYLOAD_ENTRY_BYTES,

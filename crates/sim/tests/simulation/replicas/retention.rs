@@ -165,6 +165,21 @@ fn small_payload_counts_with_its_entry_in_the_table() {
     cluster.finish_run().assert_no_disconnect();
 }
 
+/// Bug 2200. The origin's queue has an entry of 64 bytes for each message, and doubles in one step.
+#[test]
+fn own_message_counts_with_the_entry_of_its_origin() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (host, recipient) = (cluster.holders[0], cluster.add_remote_recipient());
+    cluster.sender = cluster.connect_client(host, "origin");
+    cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.run_for(SUSPENSION_TIME);
+    cluster.send_agreed_messages(1000, 100);
+    cluster.run_for(SUSPENSION_TIME);
+    let [own_bytes, backup_bytes] = [host, cluster.holders[1]].map(|host| cluster.get_counters(host).retained_bytes);
+    assert!(own_bytes >= backup_bytes + 1000 * 2 * 64, "own_bytes = {own_bytes}, backup_bytes = {backup_bytes}");
+    cluster.finish_run().assert_no_disconnect();
+}
+
 #[test]
 fn replica_with_a_sender_retains_at_most_the_limit() {
     let mut parameters = build_replica_parameters();
