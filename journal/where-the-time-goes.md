@@ -55,3 +55,7 @@ About 0.4 cores of a replica's host are in none of these rows, and were not attr
 - **A quarter of the hosts are busy, and the rest wait for them.** 160 replicas cut a follower's bytes by 38%, but its CPU time by only 9%: batches set the cost.
 - **The feeds are the longest phase, and have the longest tail.** The commit itself is a quarter of the ordering.
 - **The safe round is not a matter of stalls.** The longest stall was 88 ms, and the round's median is 124. It adds the worst feed, the worst leaf and the way back.
+
+## A follower's host
+
+**Question.** Which code uses a follower's 0.48 cores, what uses the 0.4 cores that no row has, and do the daemon's priority or CPU affinity shorten its waits for a core? One machine has neither the tunnel nor two cores for each daemon. 64 hosts with 40 replicas give a follower about the same batches and bytes.
