@@ -36,7 +36,7 @@ mod transcript;
 mod transport;
 
 pub use base::time::Time;
-pub use clients::submission::{ConnectError, JoinError};
+pub use clients::submission::{ConnectError, JoinError, ResumptionError};
 pub use format::config::{Config, Host, Presence, Settings, Tuning};
 pub use format::cpu_metrics::{CpuMetrics, CpuSample};
 pub use format::datagram::{DATAGRAM_KINDS, DatagramLimit, describe_datagram, get_datagram_kind};

@@ -3,5 +3,6 @@
 pub(crate) mod delivery;
 pub(crate) mod retained_messages;
 pub(crate) mod submission;
+pub(crate) mod subscribers;
 pub(crate) mod tail;
 pub(crate) mod uplink_meter;

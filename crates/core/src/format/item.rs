@@ -34,6 +34,8 @@ pub(crate) const CLUSTER_ITEM: u8 = 0x84;
 pub(crate) const JOIN_REFUSED_ITEM: u8 = 0x85;
 /// Like [`SAFE_RELEASE_ITEM`], for a claim whose request is already confirmed.
 pub(crate) const CLAIM_RELEASE_ITEM: u8 = 0x86;
+/// A connection id, and a [`ConnectionItem`](crate::format::connection_record::ConnectionItem).
+pub(crate) const CONNECTION_ITEM: u8 = 0x87;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QuorumState {

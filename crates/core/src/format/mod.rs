@@ -2,6 +2,7 @@
 
 pub(crate) mod checked_frame;
 pub(crate) mod config;
+pub(crate) mod connection_record;
 pub(crate) mod cpu_metrics;
 pub(crate) mod datagram;
 pub(crate) mod descriptor;
@@ -16,6 +17,7 @@ pub(crate) mod message_checksum;
 pub(crate) mod messages;
 pub mod metrics;
 pub(crate) mod output;
+pub(crate) mod prefix_table;
 pub(crate) mod readiness;
 pub(crate) mod record;
 pub(crate) mod ring_config;

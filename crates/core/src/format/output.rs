@@ -56,7 +56,7 @@ pub trait Output {
     /// A hint that [`Output::deliver_frame`] is about to be called for these clients.
     fn prefetch_clients(&mut self, _clients: &[ClientKey]) {}
 
-    /// Appends one complete message, view or join refusal frame to a client's event stream.
+    /// Appends one complete frame to a client's event stream.
     ///
     /// If the client is over its limit, discard this frame and all later ones, and call `Node::disconnect_client`.
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]);
@@ -77,6 +77,9 @@ pub trait Output {
     /// Confirms the client's oldest unconfirmed request, so that a `flush` may return. It has a position, and a quorum has
     /// been in this generation since its submission. `cost_bytes` is its `get_cost_bytes`.
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize);
+
+    /// Reports that the record of [`Node::register_client`](crate::Node::register_client) has a position.
+    fn complete_registration(&mut self, _client: ClientKey) {}
 
     /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.
     fn record_delivery_latency(&mut self, _latency: Duration) {}

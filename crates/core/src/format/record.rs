@@ -62,6 +62,8 @@ pub(crate) enum RecordType {
     SendDelay,
     /// The origin's wall clock in microseconds, as a `u64`.
     ClockReading,
+    /// The `Member`, then a [`ConnectionRecord`](crate::format::connection_record::ConnectionRecord).
+    Connection,
 }
 
 impl RecordType {

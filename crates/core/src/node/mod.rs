@@ -9,6 +9,7 @@ pub(crate) mod lifecycle;
 pub(crate) mod participant;
 pub(crate) mod settings_change;
 pub(crate) mod stop;
+mod subscriptions;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -374,6 +375,7 @@ impl Node {
     /// before the next poll. Every connection gets `end_client`: with `DaemonStopped` at the barrier, and otherwise when
     /// the state becomes `State::Stopped`.
     pub fn begin_stop(&mut self) {
+        self.lifecycle.clients.begin_stop();
         self.lifecycle.stop.get_or_insert_with(|| Stop::new(&self.lifecycle.clients));
     }
 
@@ -510,9 +512,9 @@ impl Node {
         });
     }
 
-    /// Whether some client's request has no position yet.
+    /// Whether some client's request has no position yet, and does not wait for that client's replay.
     pub fn has_pending_requests(&self) -> bool {
-        self.lifecycle.clients.pending_request_count > 0
+        self.lifecycle.clients.has_pending_requests()
     }
 
     pub fn get_role(&self) -> Role {

@@ -98,6 +98,7 @@ impl Sequencer {
         destinations: DaemonSet,
     ) {
         self.confirmation_rounds.record_request(origin);
+        self.outcomes.count_request(connection_id);
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         self.position += 1;

@@ -9,11 +9,13 @@ mod export;
 mod groups;
 mod integrity;
 mod membership;
+mod outcomes;
 mod prefetch;
 mod roles;
 mod safe;
 mod send_delays;
 mod snapshot;
+mod subscriptions;
 mod tail;
 
 use std::collections::VecDeque;
@@ -55,6 +57,7 @@ use membership::daemons::Removal;
 pub(crate) use membership::quorum::NonVotingMembers;
 pub(crate) use membership::settings::GenerationSettings;
 use membership::stops::Stops;
+use outcomes::Outcomes;
 pub(crate) use roles::holders::Columns;
 #[cfg(test)]
 pub(crate) use roles::holders::HolderDomains;
@@ -64,6 +67,7 @@ pub(crate) use roles::spread::{HostOrder, Spread, SpreadState};
 use safe::SafeMessages;
 #[cfg(test)]
 pub(crate) use safe::WaitingRecord;
+use subscriptions::Subscriptions;
 pub(crate) use tail::TailDecision;
 
 /// A change that the ring member must act on, beyond forwarding items.
@@ -155,6 +159,8 @@ pub(crate) struct Sequencer {
     has_corrupt_group: bool,
     export: Option<Export>,
     large_groups: LargeGroups,
+    subscriptions: Subscriptions,
+    outcomes: Outcomes,
     pub safe: SafeMessages,
     tail_decision: TailDecision,
     pub confirmation_rounds: ConfirmationRounds,
@@ -205,6 +211,8 @@ impl Sequencer {
             has_corrupt_group: false,
             export: None,
             large_groups: LargeGroups::default(),
+            subscriptions: Subscriptions::default(),
+            outcomes: Outcomes::default(),
             safe: SafeMessages::default(),
             tail_decision: TailDecision::Idle,
             confirmation_rounds: ConfirmationRounds::default(),
@@ -357,9 +365,15 @@ impl Sequencer {
         safe_id: Option<u64>,
     ) -> Result<(), Malformed> {
         let (connection_id, mut reader) = split_member(&body)?;
-        self.confirmation_rounds.record_request(origin);
         let encoded_member = &body[..body.len() - reader.0.len()];
+        if record_type != RecordType::Connection
+            || self.apply_connection_record((origin, connection_id), encoded_member, reader.0)?
+        {
+            self.confirmation_rounds.record_request(origin);
+            self.outcomes.count_request(connection_id);
+        }
         match record_type {
+            RecordType::Connection => {}
             RecordType::Message => {
                 let destinations = self.route_message(Route::decode(&body)?);
                 // A message that reaches its origin also confirms the request.

@@ -89,6 +89,11 @@ impl SafeMessages {
         self.waiting_payloads.contains(&id)
     }
 
+    /// Makes a [`ClusterItem::Acknowledged`] tell `origin` once every active daemon has its items up to `position`.
+    pub(super) fn await_acknowledgements(&mut self, position: u64, origin: Slot) {
+        self.unacknowledged.push_back((position, origin));
+    }
+
     fn push_waiting_record(&mut self, origin: Slot, connection_id: u64, record: WaitingRecord) {
         let queue = self.waiting_records.get_mut(&(origin, connection_id));
         queue.and_then(VecDeque::back_mut).expect("a record waits only behind a safe message").push(record);
@@ -151,6 +156,7 @@ impl Sequencer {
     pub(super) fn defer_claim(&mut self, origin: Slot, connection_id: u64, body: Bytes) {
         self.emit_safe_payload(origin, connection_id, body, true);
         self.confirmation_rounds.record_request(origin);
+        self.outcomes.count_request(connection_id);
         self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
     }
 
@@ -311,7 +317,7 @@ impl Sequencer {
             }
             // Origins validate their records, and every member skips a malformed one alike.
             let _ = self.order_record(origin, RecordType::Message, body, Some(id));
-            self.safe.unacknowledged.push_back((self.position, origin));
+            self.safe.await_acknowledgements(self.position, origin);
             for record in waiting_records {
                 match record {
                     WaitingRecord::Inline(record_type, body) => _ = self.order_record(origin, record_type, body, None),

@@ -59,6 +59,8 @@ struct SequencerFormat {
     #[serde(skip)]
     export: Option<Export>,
     large_groups: LargeGroups,
+    subscriptions: Subscriptions,
+    outcomes: Outcomes,
     safe: SafeMessages,
     tail_decision: TailDecision,
     confirmation_rounds: ConfirmationRounds,
@@ -137,6 +139,8 @@ impl Sequencer {
     }
 
     fn rebuild_indexes(&mut self) {
+        self.subscriptions.rebuild_table();
+        self.outcomes.rebuild_index();
         for (slot, daemon) in (0..).zip(&self.daemons) {
             let Some(Daemon { identity, .. }) = daemon else { continue };
             self.slots_by_incarnation.insert(identity.incarnation, slot);

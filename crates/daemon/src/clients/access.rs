@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use ordercast_wire::request::Request;
+use ordercast_wire::subscription::{Prefix, Target};
 use serde::{Deserialize, Serialize};
 
 use super::credentials::Credentials;
@@ -64,6 +65,12 @@ impl Permissions {
             Request::Join(group) => (!self.join.has_prefix_of(group)).then_some(group),
             Request::Leave(_) => None,
         }
+    }
+
+    /// A prefix needs one rule that allows a join of every name that starts with it, whatever its shard.
+    pub fn allows_target(&self, target: Target) -> bool {
+        let (Target::Group(text) | Target::Prefix(Prefix { prefix: text, .. })) = target;
+        self.join.has_prefix_of(text)
     }
 }
 

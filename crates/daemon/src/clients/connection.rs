@@ -22,13 +22,14 @@ use super::receive_budget::ReceiveCharge;
 use super::receive_queue::ReceiveQueue;
 use super::request_budget::RequestCharge;
 use super::socket_buffer::{has_unread_bytes, resize_buffer};
+use super::subscriptions::Registration;
 
 /// No library can refuse requests faster than one per this many nanoseconds.
 const MIN_REFUSAL_INTERVAL_NS: u128 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// The first frame is incomplete, or waits for a quorum or for the release of its client name.
+    /// The first frame is incomplete, or waits for a quorum, the release of its client name or its registration.
     Handshake,
     /// The event loop has yet to answer.
     Query { serial_number: u64 },
@@ -50,6 +51,8 @@ pub struct Connection {
     pub has_new_confirmation: bool,
     /// Whether the next flush must wake a shared-memory client, whatever it publishes.
     pub is_wakeup_due: bool,
+    /// Present while the node knows a connection in `Phase::Handshake`.
+    pub registration: Option<Registration>,
     pub receive_queue: ReceiveQueue,
 
     /// The notice, while events in the daemon precede it.
@@ -106,6 +109,7 @@ impl Connection {
             is_flush_queued: false,
             has_new_confirmation: false,
             is_wakeup_due: false,
+            registration: None,
             receive_queue: ReceiveQueue::new(0, DeliveryClock::default()),
             notice: None,
             accepts_backlog_file: false,

@@ -41,7 +41,8 @@ impl Clients {
     /// Implements `Output::deliver_frame`.
     #[inline]
     pub fn deliver_frame(&mut self, key: ClientKey, frame: &[u8]) {
-        if self.connections[key].output.is_closed() {
+        // Only a guessed direct address reaches a connection before its WELCOME.
+        if self.connections[key].output.is_closed() || self.connections[key].registration.is_some() {
             return;
         }
         let is_copied = match self.copy_frame_now(key, frame) {
@@ -106,6 +107,10 @@ impl Clients {
 
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
+        if self.end_registration(key) {
+            // The client has had no answer, so its handshake starts again.
+            return self.schedule.mark_runnable(key, &mut self.connections[key]);
+        }
         self.record_disconnect(key, reason);
         if self.undrained_sessions.remove(&key) {
             // No request after an invalid frame counts as accepted.

@@ -5,9 +5,9 @@ use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ordercast_core::ClientKey;
-use ordercast_wire::request::Request;
+use ordercast_core::{ClientKey, Node};
 use ordercast_wire::session::{JoinRefusal, SendDenial, write_join_refusal};
+use ordercast_wire::subscription::{Prefix, SubscriptionEvent};
 
 use super::Clients;
 use super::access::{AccessPolicy, AccessRule, Permissions};
@@ -27,6 +27,10 @@ pub struct AccessState {
     pub accepts_lease_denials: bool,
     /// Whether the client has announced `capability::TAIL`.
     pub accepts_tail: bool,
+    /// Whether it has announced `SUBSCRIPTIONS`.
+    pub accepts_subscriptions: bool,
+    /// Its uid, if it has announced `RESENDING`.
+    pub resending_uid: Option<u32>,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
     pub denied_send_count: u64,
@@ -98,9 +102,18 @@ impl Clients {
     }
 
     #[cold]
-    pub(super) fn deny_send(&mut self, key: ClientKey, group: String, cost_bytes: usize) -> Result<(), InputError> {
+    pub(super) fn deny_subscription(&mut self, key: ClientKey, prefix: Prefix) {
+        self.log_denial(key, "subscription", prefix.prefix);
+        self.counters.denied_join_count += 1;
+        let mut frame = Vec::new();
+        SubscriptionEvent::SubscriptionRefused { reason: JoinRefusal::AccessDenied, prefix }.write(&mut frame);
+        self.deliver_frame(key, &frame);
+    }
+
+    #[cold]
+    pub(super) fn deny_send(&mut self, key: ClientKey, group: String) -> Result<(), InputError> {
         self.log_denial(key, "send", &group);
-        self.report_denial(key, group, None, cost_bytes)
+        self.report_denial(key, group, None)
     }
 
     /// Denies a claim or a renewal whose `lease` exceeds the cluster's `max_lease`.
@@ -111,7 +124,6 @@ impl Clients {
         group: String,
         lease: Duration,
         max_lease: Duration,
-        cost_bytes: usize,
     ) -> Result<(), InputError> {
         let (lease_ms, max_lease_ms) = (lease.as_millis() as u32, max_lease.as_millis() as u32);
         let connection = &mut self.connections[key];
@@ -119,17 +131,11 @@ impl Clients {
             tracing::warn!(client = ?connection.name, ?group, lease_ms, max_lease_ms, "denied a lease above max_lease_ms");
         }
         let max_lease_ms = connection.access.accepts_lease_denials.then_some(max_lease_ms);
-        self.report_denial(key, group, max_lease_ms, cost_bytes)
+        self.report_denial(key, group, max_lease_ms)
     }
 
     /// Fails if the client cannot be told of the denial, since it would then take the message for ordered.
-    fn report_denial(
-        &mut self,
-        key: ClientKey,
-        group: String,
-        max_lease_ms: Option<u32>,
-        cost_bytes: usize,
-    ) -> Result<(), InputError> {
+    fn report_denial(&mut self, key: ClientKey, group: String, max_lease_ms: Option<u32>) -> Result<(), InputError> {
         self.counters.denied_send_count += 1;
         let connection = &mut self.connections[key];
         let (access, mut frame) = (&mut connection.access, Vec::new());
@@ -142,20 +148,26 @@ impl Clients {
         if let Output::Queue(events) = &mut connection.output {
             events.set_denied_send_count(access.denied_send_count);
         }
-        self.refuse_request(key, cost_bytes, &frame);
+        self.deliver_frame(key, &frame);
         Ok(())
     }
 
     pub(super) fn refuse_join(&mut self, key: ClientKey, group: &str, reason: JoinRefusal) {
         let mut frame = Vec::new();
         write_join_refusal(&mut frame, group, reason);
-        self.refuse_request(key, Request::Join(group).get_cost_bytes(), &frame);
+        self.deliver_frame(key, &frame);
     }
 
-    fn refuse_request(&mut self, key: ClientKey, cost_bytes: usize, frame: &[u8]) {
-        self.deliver_frame(key, frame);
-        self.connections[key].credit.add_refusal(cost_bytes);
-        self.report_confirmation(key);
+    /// Confirms a request that has had no effect. With `resending`, the cluster must count it first, like every other.
+    pub(super) fn confirm_refusal(&mut self, key: ClientKey, node: &mut Node, cost_bytes: usize, is_denied_send: bool) {
+        let connection = &mut self.connections[key];
+        if connection.access.resending_uid.is_some() {
+            node.submit_refusal(key, cost_bytes, is_denied_send);
+            connection.credit.add_request(cost_bytes);
+        } else {
+            connection.credit.add_refusal(cost_bytes);
+            self.report_confirmation(key);
+        }
     }
 
     fn log_denial(&mut self, key: ClientKey, request: &str, group: &str) {

@@ -31,8 +31,8 @@ use super::socket_buffer::resize_buffer;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
-/// `GRANT` and every lower bit.
-const IMPLEMENTED_CAPABILITIES: u32 = capability::GRANT | (capability::GRANT - 1) | capability::LEASE_DENIALS;
+/// `LEASE_DENIALS` and every lower bit.
+const IMPLEMENTED_CAPABILITIES: u32 = capability::LEASE_DENIALS | (capability::LEASE_DENIALS - 1);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
@@ -53,7 +53,7 @@ pub struct Query {
     serial_number: u64,
 }
 
-struct Rejection(RejectReason, String);
+pub(super) struct Rejection(pub RejectReason, pub String);
 
 impl From<InputError> for Rejection {
     fn from(error: InputError) -> Self {
@@ -146,7 +146,11 @@ impl Clients {
         } else if let Err(rejection) = self.handle_opening(key, node) {
             self.reject_connection(key, rejection);
         }
-        if self.connections[key].phase == Phase::Handshake { 0 } else { SETUP_COST_BYTES }
+        if self.connections[key].phase == Phase::Handshake {
+            return 0;
+        }
+        self.cancel_registration(key, node);
+        SETUP_COST_BYTES
     }
 
     /// Gives each held hello a time slice once `node` can bind or must reject its connection.
@@ -193,6 +197,7 @@ impl Clients {
                 connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
                 connection.access.accepts_lease_denials = capabilities & capability::LEASE_DENIALS != 0;
+                connection.access.accepts_subscriptions = capabilities & capability::SUBSCRIPTIONS != 0;
                 connection.access.accepts_tail = capabilities & capability::TAIL != 0;
                 if let Output::Socket(output) = &mut connection.output {
                     output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
@@ -225,13 +230,14 @@ impl Clients {
             check_client_name(hello.name).map_err(|message| Rejection(RejectReason::InvalidName, message))?;
         }
         let hold_deadline = self.connections[key].accepted_at + MAX_BIND_WAIT;
-        if must_hold_hellos(node) && self.now < hold_deadline {
+        let has_name = self.connections[key].registration.is_some();
+        if !has_name && must_hold_hellos(node) && self.now < hold_deadline {
             self.check_client_limit()?;
             self.held_hellos.insert(key);
             self.schedule.set_timer(key, &mut self.connections[key], hold_deadline);
             return Ok(());
         }
-        let Some((name, connection_id)) = self.acquire_name(key, hello, node)? else {
+        if !has_name && !self.acquire_name(key, hello, node)? {
             let connection = &mut self.connections[key];
             if self.now >= connection.deadline {
                 let message = match node.has_departing_predecessor() {
@@ -242,7 +248,12 @@ impl Clients {
             }
             self.schedule.set_timer(key, connection, self.now + NAME_RETRY_INTERVAL);
             return Ok(());
-        };
+        }
+        let mut is_bound = node.can_bind_connections();
+        if has_name || (is_bound && capabilities & capability::RESENDING != 0) {
+            let Some(is_ordered) = self.poll_registration(key, node, hold_deadline)? else { return Ok(()) };
+            is_bound &= is_ordered;
+        }
         let (limits, share_bytes) = (&self.options.limits, self.get_fair_share(node));
         let connection = &mut self.connections[key];
         connection.is_opened_in_backlog = share_bytes.is_some() || self.request_budget.total.closed_bytes > 0;
@@ -251,10 +262,9 @@ impl Clients {
             requested_bytes => limits.max_receive_limit_bytes.min(requested_bytes as usize),
         };
         connection.receive_queue = ReceiveQueue::new(receive_limit_bytes, self.delivery_delay.get_clock());
-        (connection.name, connection.connection_id) = (name, connection_id);
         let grant = (capabilities & capability::GRANT != 0).then(|| Grant {
             capabilities: capabilities & IMPLEMENTED_CAPABILITIES,
-            generation: node.get_bound_generation().unwrap_or(0),
+            generation: node.get_bound_generation().filter(|_| is_bound).unwrap_or(0),
         });
         if let Err(rejection) = self.send_welcome(key, hello.transport, grant, share_bytes == Some(0)) {
             node.disconnect_client(key, ViewCause::Disconnect);
@@ -265,7 +275,7 @@ impl Clients {
         self.sessions.insert(connection.name.clone(), key);
         self.schedule.set_timer(key, connection, Time::NEVER);
         self.schedule.mark_runnable(key, connection);
-        if !node.can_bind_connections() {
+        if !is_bound {
             // Every library knows this notice, whereas a new `RejectReason` would be a protocol error for released ones.
             node.disconnect_client(key, ViewCause::Disconnect);
             self.end_client(key, NoticeReason::NoQuorum);
@@ -275,23 +285,18 @@ impl Clients {
 
     fn check_client_limit(&self) -> Result<(), Rejection> {
         let max_client_count = self.options.limits.max_client_count;
-        if self.sessions.len() + self.held_hellos.len() >= max_client_count {
+        if self.sessions.len() + self.held_hellos.len() + self.registration_count >= max_client_count {
             let message = format!("the daemon has max_client_count = {max_client_count} clients");
             return Err(Rejection(RejectReason::ClientLimit, message));
         }
         Ok(())
     }
 
-    /// Registers the client with the node. Returns `None` while the name belongs to a connection that is ending.
-    fn acquire_name(
-        &mut self,
-        key: ClientKey,
-        hello: Hello,
-        node: &mut Node,
-    ) -> Result<Option<(String, u64)>, Rejection> {
+    /// Registers the client with the node. Returns false while the name belongs to a connection that is ending.
+    fn acquire_name(&mut self, key: ClientKey, hello: Hello, node: &mut Node) -> Result<bool, Rejection> {
         if node.can_bind_connections() && must_hold_hellos(node) {
             // A connection of the previous incarnation may have had the name.
-            return Ok(None);
+            return Ok(false);
         }
         if let Some(&previous_key) = self.sessions.get(hello.name) {
             let previous = &mut self.connections[previous_key];
@@ -301,7 +306,7 @@ impl Clients {
                 self.schedule.mark_runnable(previous_key, previous);
             }
             if previous.disconnect_cause.is_some() {
-                return Ok(None);
+                return Ok(false);
             }
         }
         self.check_client_limit()?;
@@ -318,10 +323,14 @@ impl Clients {
             self.serial_number += 1;
             let name = if hello.name.is_empty() { format!("client-{}", self.serial_number) } else { hello.name.into() };
             return match node.connect_client(key, &name, hello.receives_own_messages) {
-                Ok(connection_id) => Ok(Some((name, connection_id))),
+                Ok(connection_id) => {
+                    let connection = &mut self.connections[key];
+                    (connection.name, connection.connection_id) = (name, connection_id);
+                    Ok(true)
+                }
                 Err(error @ ConnectError::Stopping) => Err(Rejection(RejectReason::Stopping, error.to_string())),
                 Err(_) if hello.name.is_empty() => continue,
-                Err(ConnectError::NameNotReleased) => Ok(None),
+                Err(ConnectError::NameNotReleased) => Ok(false),
                 Err(ConnectError::NameInUse) => {
                     Err(Rejection(RejectReason::NameInUse, format!("an open connection has the client name {name:?}")))
                 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ordercast_core::ResumptionError;
 use ordercast_shm::RequestReceiver;
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::DecodeError;
@@ -24,6 +25,10 @@ pub enum InputError {
     FrameStalled { timeout: Duration },
     #[error("the access rules deny a send to {group:?}, and the client has not announced the capability `denials`")]
     SendDenied { group: String },
+    #[error("the connection was still open when the client {successor:?} named it in a PREDECESSOR")]
+    OpenPredecessor { successor: String },
+    #[error(transparent)]
+    Resumption(#[from] ResumptionError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]

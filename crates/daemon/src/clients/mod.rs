@@ -30,6 +30,7 @@ mod schedule;
 mod shared_frames;
 mod socket_buffer;
 mod status;
+mod subscriptions;
 #[cfg(test)]
 mod tests;
 
@@ -96,6 +97,8 @@ pub struct Clients {
     sessions: HashMap<String, ClientKey>,
     /// The connections whose hello waits for [`Node::can_bind_connections`].
     held_hellos: BTreeSet<ClientKey>,
+    /// The connections with a `registration`.
+    registration_count: usize,
     /// During a stop, the sessions that may have accepted requests left to submit.
     undrained_sessions: BTreeSet<ClientKey>,
     /// The requests that those had left when the stop failed.
@@ -147,6 +150,7 @@ impl Clients {
             connections: Slab::new(),
             sessions: HashMap::new(),
             held_hellos: BTreeSet::new(),
+            registration_count: 0,
             undrained_sessions: BTreeSet::new(),
             discarded_request_count: 0,
             schedule: Schedule::default(),

@@ -7,6 +7,7 @@ use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
+use ordercast_wire::subscription::SubscriptionRequest;
 
 use super::Clients;
 use super::connection::{Connection, Phase};
@@ -58,8 +59,12 @@ impl Clients {
         loop {
             let connection = &mut self.connections[key];
             if connection.input.poll_frame()? {
-                let frame = ClientFrame::decode(connection.input.take_frame(&mut self.request_frame)?)?;
-                self.discarded_request_count += usize::from(matches!(frame, ClientFrame::Request(_)));
+                let frame = connection.input.take_frame(&mut self.request_frame)?;
+                let is_request = match connection.access.accepts_resumption_frame(frame) {
+                    true => SubscriptionRequest::decode(frame).is_ok(),
+                    false => matches!(ClientFrame::decode(frame)?, ClientFrame::Request(_)),
+                };
+                self.discarded_request_count += usize::from(is_request);
                 self.check_unwritten_pages(key)?;
             } else if connection.is_socket_readable {
                 connection.read_socket(READ_BYTES)?;
@@ -206,6 +211,10 @@ impl Clients {
             &mut self.connections[key];
         let frame = input.take_frame(&mut self.request_frame)?;
         let permissions = access.take_permissions(frame.len(), self.access_policy.as_mut(), stream);
+        if access.accepts_resumption_frame(frame) {
+            let frame = frame.to_vec();
+            return self.submit_resumption_frame(key, node, &frame, permissions);
+        }
         let request = match ClientFrame::decode(frame)? {
             ClientFrame::Request(request) => request,
             ClientFrame::Flush { refused_count } => {
@@ -217,23 +226,22 @@ impl Clients {
         if let Some(group) = permissions.and_then(|permissions| permissions.find_denied_group(request))
             && !(*is_daemon_group_allowed && matches!(request, Request::Join(DAEMON_GROUP)))
         {
-            let group = group.to_owned();
-            match request {
-                Request::Send(_) => self.deny_send(key, group, cost_bytes)?,
+            let (group, is_send) = (group.to_owned(), matches!(request, Request::Send(_)));
+            if is_send {
+                self.deny_send(key, group)?;
+            } else if !node.is_joined(key, &group) {
                 // A reload ends no membership, and a repeated join has no effect.
-                _ if node.is_joined(key, &group) => {
-                    credit.add_refusal(cost_bytes);
-                    self.report_confirmation(key);
-                }
-                _ => self.deny_join(key, &group),
+                self.deny_join(key, &group);
             }
+            self.confirm_refusal(key, node, cost_bytes, is_send);
             return Ok(cost_bytes);
         }
         let lease_message = access.accepts_raised_claims.then(|| find_lease_message(request)).flatten();
         let result = match lease_message {
             Some((_, group, message)) if message.lease > node.get_max_lease() => {
                 let group = group.to_owned();
-                self.deny_lease(key, group, message.lease, node.get_max_lease(), cost_bytes)?;
+                self.deny_lease(key, group, message.lease, node.get_max_lease())?;
+                self.confirm_refusal(key, node, cost_bytes, true);
                 return Ok(cost_bytes);
             }
             Some((content, _, message)) if content.service == Service::Safe => {
@@ -257,6 +265,7 @@ impl Clients {
                 };
                 let group = group.to_owned();
                 self.refuse_join(key, &group, reason);
+                self.confirm_refusal(key, node, cost_bytes, false);
             }
         }
         Ok(cost_bytes)

@@ -77,6 +77,10 @@ impl Output for NodeOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
+    fn complete_registration(&mut self, client: ClientKey) {
+        self.clients.complete_registration(client);
+    }
+
     fn record_delivery_latency(&mut self, latency: Duration) {
         self.history.delivery_latency.record_sample(latency);
     }

@@ -1,4 +1,4 @@
-//! The groups that have a member on this daemon, and the delivery of their messages and views.
+//! The groups and prefixes that have a recipient on this daemon, and the delivery of their messages and views.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +15,7 @@ use crate::clients::submission::Clients;
 use crate::format::datagram::Malformed;
 use crate::format::group_table::{GroupCursor, GroupTable};
 use crate::format::item::MemberStateChange;
+use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
 use crate::format::routing::{GroupName, Route, parse_direct_name};
 use crate::format::status::GroupStatus;
 use crate::{ClientKey, Output};
@@ -78,9 +79,15 @@ impl Group {
             .filter(|each| closed_counts.is_empty() || !closed_counts.contains_key(&each.connection_id))
     }
 
-    fn deliver_view(&self, output: &mut dyn Output, closed_counts: &MembershipCounts, frame: &[u8]) {
+    fn deliver_view(
+        &self,
+        output: &mut dyn Output,
+        clients: &mut Clients,
+        closed_counts: &MembershipCounts,
+        frame: &[u8],
+    ) {
         self.iterate_open_recipients(closed_counts)
-            .for_each(|each| output.deliver_frame(each.client as ClientKey, frame));
+            .for_each(|each| clients.subscribers.deliver_event(output, each.client as ClientKey, frame));
     }
 }
 
@@ -99,6 +106,9 @@ pub(crate) struct Groups {
     daemon_count: usize,
     /// They precede every further item.
     state_views: Option<StateViews>,
+    /// The open connections that have subscribed to each prefix, and the prefixes of each of those.
+    subscribers: PrefixTable<Vec<Recipient>>,
+    prefixes_by_connection: HashMap<u64, BTreeSet<OwnedPrefix>>,
 }
 
 impl Groups {
@@ -108,6 +118,29 @@ impl Groups {
             self.membership_count -= group_count;
             self.closed_counts.insert(connection_id, group_count);
         }
+        for prefix in self.prefixes_by_connection.remove(&connection_id).unwrap_or_default() {
+            self.remove_subscription(connection_id, &prefix);
+        }
+    }
+
+    /// Returns whether the subscription is new.
+    pub(super) fn add_subscription(&mut self, clients: &Clients, connection_id: u64, prefix: &OwnedPrefix) -> bool {
+        let Some(recipient) = Recipient::new(clients, connection_id) else { return false };
+        let is_new = self.prefixes_by_connection.entry(connection_id).or_default().insert(prefix.clone());
+        self.subscribers.update_value(prefix, |recipients| {
+            recipients.extend(is_new.then_some(recipient));
+            true
+        });
+        is_new
+    }
+
+    /// Returns whether the connection had the subscription.
+    pub(super) fn remove_subscription(&mut self, connection_id: u64, prefix: &OwnedPrefix) -> bool {
+        self.subscribers.update_value(prefix, |recipients| {
+            recipients.retain(|recipient| recipient.connection_id != connection_id);
+            !recipients.is_empty()
+        });
+        self.prefixes_by_connection.get_mut(&connection_id).is_some_and(|prefixes| prefixes.remove(prefix))
     }
 
     /// For tests.
@@ -146,7 +179,7 @@ impl Groups {
         let route = Route::decode(frame.get(MESSAGE_BODY_OFFSET..).ok_or(Malformed)?)?;
         let mut selected = SmallVec::new();
         self.select_recipients(clients, route, &mut selected);
-        selected.iter().for_each(|&client| output.deliver_frame(client, frame));
+        selected.iter().for_each(|&client| clients.subscribers.deliver_event(output, client, frame));
         if confirms_request && clients.is_local(route.sender_id) {
             debug_assert!(
                 clients.can_confirm_message(route.sender_id, route.is_safe),
@@ -167,6 +200,12 @@ impl Groups {
     ) {
         let mut source_count = 0;
         for name in route.iterate_names() {
+            if !self.subscribers.is_empty() {
+                self.subscribers.for_each_match(name, |recipients| {
+                    selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
+                    source_count += 1;
+                });
+            }
             if let Some(group) = self.groups.find_group_mut(name) {
                 group.message_count += 1;
                 if let Some(traffic) = &mut clients.traffic {
@@ -191,7 +230,7 @@ impl Groups {
     pub(super) fn deliver_view(
         &mut self,
         output: &mut dyn Output,
-        clients: &Clients,
+        clients: &mut Clients,
         frame: &[u8],
     ) -> Result<usize, Malformed> {
         let view = View::decode(split_frame(frame)?.1)?;
@@ -205,13 +244,13 @@ impl Groups {
     fn apply_view(
         &mut self,
         output: &mut dyn Output,
-        clients: &Clients,
+        clients: &mut Clients,
         view: View,
         frame: &[u8],
     ) -> Result<usize, Malformed> {
         let group = self.groups.find_group_mut(view.group.as_bytes()).ok_or(Malformed)?;
         group.membership.members.apply_change(view.cause, view.changed.0);
-        group.deliver_view(output, &self.closed_counts, frame);
+        group.deliver_view(output, clients, &self.closed_counts, frame);
         let (recipient_count, index) = (group.recipients.len(), group.membership.index);
         let changed_ids = locate_members(view.changed.0).map(|(id, _)| id);
         let local_ids: SmallVec<[_; 1]> = changed_ids.clone().filter(|&id| clients.is_local(id)).collect();
@@ -225,7 +264,7 @@ impl Groups {
                     self.membership_count += 1;
                     let mut frame = Vec::with_capacity(frame.len() + group.membership.members.0.len());
                     View { snapshot: group.membership.members.get_members(), ..view }.write(&mut frame);
-                    output.deliver_frame(client as ClientKey, &frame);
+                    clients.subscribers.deliver_event(output, client as ClientKey, &frame);
                 }
                 group.recipients.push(recipient.unwrap_or(Recipient { connection_id, ..Recipient::default() }));
             }
@@ -265,6 +304,7 @@ impl Groups {
     pub(super) fn deliver_state_view(
         &mut self,
         output: &mut dyn Output,
+        clients: &mut Clients,
         frame: &mut Vec<u8>,
     ) -> Result<usize, Malformed> {
         let Some((index, views)) = self.state_views.as_mut().and_then(|views| Some((views.pop_group_index()?, views)))
@@ -275,7 +315,7 @@ impl Groups {
         let name = self.names_by_index.get(&index).ok_or(Malformed)?;
         let group = self.groups.find_group_mut(name).ok_or(Malformed)?;
         views.apply_view(index, str::from_utf8(name).map_err(|_| Malformed)?, &mut group.membership.members, frame);
-        group.deliver_view(output, &self.closed_counts, frame);
+        group.deliver_view(output, clients, &self.closed_counts, frame);
         let scanned_bytes = group.membership.members.0.len();
         Ok(group.recipients.len() * (1 + frame.len() / BYTES_PER_WORK_UNIT) + scanned_bytes / BYTES_PER_WORK_UNIT)
     }

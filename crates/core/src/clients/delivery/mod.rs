@@ -6,6 +6,7 @@ mod safe_payloads;
 mod settings_exchange;
 mod state_views;
 mod stream_end;
+mod subscriptions;
 mod traffic;
 
 use std::net::SocketAddr;
@@ -21,8 +22,8 @@ use crate::format::datagram::{DeliveryState, Malformed};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
 use crate::format::item::{
-    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, DepartureUpdate, ItemFrame, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM,
-    ORDERED_ITEM, QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
+    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, CONNECTION_ITEM, ClusterItem, DepartureUpdate, ItemFrame, JOIN_REFUSED_ITEM,
+    MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::format::readiness::Readiness;
@@ -156,6 +157,12 @@ impl Delivery {
         self.position.max(self.deferred_position)
     }
 
+    /// Returns the position of the last item, if the clients have been given every event up to that.
+    #[inline]
+    pub fn find_complete_position(&self) -> Option<u64> {
+        (!self.has_failed && !self.groups.has_state_views()).then_some(self.position)
+    }
+
     /// Queues `frame`, which must not skip an item, for [`Self::consume_items`].
     pub fn defer_item(&mut self, frame: &[u8]) -> Result<(), Malformed> {
         self.deferred_position = self.deferred_position.max(Reader(split_frame(frame)?.1).read_u64()?);
@@ -203,7 +210,7 @@ impl Delivery {
                         self.bulk_share.record_item(&self.large_groups, frame, ITEM_WORK + item_work);
                         item_work
                     }
-                    None => self.groups.deliver_state_view(context.output, &mut self.frame_buffer)?,
+                    None => self.groups.deliver_state_view(context.output, clients, &mut self.frame_buffer)?,
                 };
         }
     }
@@ -334,6 +341,10 @@ impl Delivery {
             SAFE_PAYLOAD_ITEM => self.safe_payloads.store_payload(reader.read_u64()?, reader.read_u64()?, reader.0),
             ORDERED_ITEM => clients.confirm_request(context.output, reader.read_u64()?),
             JOIN_REFUSED_ITEM => clients.refuse_join(context, reader.read_u64()?, reader.read_text("group name")?),
+            CONNECTION_ITEM => {
+                let connection_id = reader.read_u64()?;
+                self.handle_connection_item(context.output, clients, connection_id, postcard::from_bytes(reader.0)?)
+            }
             MEMBER_LIST_ITEM => {
                 let index = reader.read_u64()? as u32;
                 self.safe_payloads.record_release(reader.read_u64()?);
@@ -417,7 +428,7 @@ impl Delivery {
             ClusterItem::LongerLease { connection_id, body } => {
                 if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {
                     write_event(MESSAGE_FRAME, self.position, &body, &mut self.frame_buffer);
-                    context.output.deliver_frame(client, &self.frame_buffer);
+                    clients.subscribers.deliver_event(context.output, client, &self.frame_buffer);
                 }
             }
             ClusterItem::Followers(followers) => {
@@ -445,6 +456,7 @@ impl Delivery {
             ClusterItem::StopBarrier => {
                 self.stop_phase = StopPhase::Closing;
                 for (client, connection_id) in Vec::from_iter(clients.iterate_clients()) {
+                    clients.subscribers.report_progress(context.output, client, self.position);
                     clients.detach_client(client);
                     self.groups.close_connection(connection_id);
                     context.output.end_client(client, NoticeReason::DaemonStopped);

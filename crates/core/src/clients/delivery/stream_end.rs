@@ -40,7 +40,7 @@ impl Delivery {
             let route = Route::decode(body)?;
             let mut recipients = SmallVec::new();
             self.groups.select_recipients(clients, route, &mut recipients);
-            recipients.retain(|client| output.accepts_tail(*client));
+            recipients.retain(|client| output.accepts_tail(*client) && !clients.subscribers.is_replaying(*client));
             if !recipients.is_empty() && !is_election_message(route) {
                 let mut frame = Vec::new();
                 write_verified_message(TAIL_POSITION_OFFSET + id, body, &mut frame)?;

@@ -1,5 +1,7 @@
 //! The local connections and their unordered requests.
 
+mod connection_records;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -18,12 +20,15 @@ use super::pending_changes::PendingChanges;
 use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
+use crate::clients::subscribers::Subscribers;
 use crate::clients::tail::Tail;
 use crate::format::membership_cost::DEFAULT_GROUP_TABLE_BYTES;
 use crate::format::message_checksum::compute_message_checksum;
 use crate::format::record::{MAX_DISCONNECT_COUNT, RecordType, encode_disconnects};
 use crate::transport::context::Context;
 use crate::{ClientKey, Config, Output, Time};
+use connection_records::OutcomeState;
+pub use connection_records::ResumptionError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConnectError {
@@ -51,12 +56,24 @@ const DISCONNECT_COST_BYTES: usize = 256;
 struct RequestHeader {
     record_type: RecordType,
     is_safe: bool,
+    /// Whether it is a part of a SUBSCRIBE with a start in the past.
+    awaits_replay: bool,
+    /// The groups that it joins, or 1 for a leave.
+    change_count: u16,
     cost_bytes: u32,
     charge: Option<Charge>,
     /// See [`estimate_work`].
     work: u32,
     /// [`Clients::caller_time`] at the submission.
     submitted_at: Time,
+}
+
+impl RequestHeader {
+    #[inline]
+    fn new(record_type: RecordType, cost_bytes: usize, submitted_at: Time) -> Self {
+        let (cost_bytes, is_safe, awaits_replay) = (cost_bytes as u32, false, false);
+        Self { record_type, is_safe, awaits_replay, change_count: 0, cost_bytes, charge: None, work: 0, submitted_at }
+    }
 }
 
 /// A request that has a position, and that its client does not yet know of.
@@ -77,7 +94,7 @@ pub(crate) struct Connection {
     member: SmallVec<[u8; 48]>,
     /// The unordered requests that are records, each with its `origin_seq`.
     submitted: VecDeque<(u64, RequestHeader)>,
-    /// The later ones, each with the rest of its body. The first waits for `work_window`, or else for its group's window.
+    /// The later ones, each with the rest of its body. The first waits for a replay, `work_window` or its group's window.
     held: VecDeque<(RequestHeader, Box<[u8]>)>,
     work_window: WorkWindow,
     /// Present while the first of `held` waits for `work_window`.
@@ -88,6 +105,11 @@ pub(crate) struct Connection {
     /// Its elements of [`Clients::withheld_confirmations`].
     withheld_count: usize,
     has_submitted: bool,
+    /// Whether it has requested a join or a subscription.
+    has_joined: bool,
+    /// Whether the requests with `awaits_replay` still wait.
+    is_join_deferred: bool,
+    outcome_state: OutcomeState,
     /// Whether it is still in groups after its disconnect.
     is_departing: bool,
     disconnect_cause: Option<ViewCause>,
@@ -109,9 +131,29 @@ impl Connection {
         self.submitted.push_back((origin_seq, header));
     }
 
+    #[inline]
+    fn queue_request(
+        &mut self,
+        origin: &mut Origin,
+        windows: &mut SharedWindows,
+        connection_id: u64,
+        header: RequestHeader,
+        parts: [&[u8]; 3],
+    ) {
+        if self.held.is_empty() && self.admit_request(windows, connection_id, header) {
+            self.submit_record(origin, header, parts);
+        } else {
+            self.held.push_back((header, parts.concat().into()));
+        }
+    }
+
     /// Returns whether both windows admit the next request. If not, one of them later resumes the connection.
     #[inline]
     fn admit_request(&mut self, windows: &mut SharedWindows, connection_id: u64, header: RequestHeader) -> bool {
+        if header.awaits_replay && self.is_join_deferred {
+            self.paced_until = None;
+            return false;
+        }
         self.paced_until = self.work_window.find_admission_time(windows.now, header.work);
         if let Some(time) = self.paced_until {
             windows.paced_connections.insert((time, connection_id));
@@ -159,6 +201,8 @@ pub(crate) struct Clients {
     /// The highest fencing token of every generation that this process has been in.
     pub highest_token: u64,
     pub tail: Tail,
+    pub subscribers: Subscribers,
+    is_stopping: bool,
     pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
@@ -205,6 +249,8 @@ impl Clients {
             round_count: 0,
             highest_token: 0,
             tail: Tail::default(),
+            subscribers: Subscribers::default(),
+            is_stopping: false,
             traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
@@ -300,6 +346,9 @@ impl Clients {
             changes: None,
             withheld_count: 0,
             has_submitted: false,
+            has_joined: false,
+            is_join_deferred: false,
+            outcome_state: OutcomeState::Idle,
             is_departing: false,
             disconnect_cause: None,
         };
@@ -339,6 +388,7 @@ impl Clients {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
                 self.pending_join_count += 1;
+                connection.has_joined = true;
                 (RecordType::Join, Some(group), group.as_bytes())
             }
             Request::Leave(group) => {
@@ -366,25 +416,25 @@ impl Clients {
         }
         self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader {
-            record_type,
             is_safe: record_type == RecordType::Message
                 && matches!(request, Request::Send(content) if content.service == Service::Safe),
-            cost_bytes: request.get_cost_bytes() as u32,
+            change_count: group.is_some().into(),
             charge,
             work,
-            submitted_at: self.caller_time,
+            ..RequestHeader::new(record_type, request.get_cost_bytes(), self.caller_time)
         };
-        if connection.held.is_empty() && connection.admit_request(&mut self.windows, connection_id, header) {
-            connection.submit_record(&mut self.origin, header, parts);
-        } else {
-            connection.held.push_back((header, parts.concat().into()));
-        }
+        connection.queue_request(&mut self.origin, &mut self.windows, connection_id, header, parts);
         connection.has_submitted = true;
-        self.pending_bytes += request.get_cost_bytes();
-        self.buffer_limit.add_request(request.get_cost_bytes());
+        self.add_pending_request(request.get_cost_bytes());
+        Ok(())
+    }
+
+    #[inline]
+    fn add_pending_request(&mut self, cost_bytes: usize) {
+        self.pending_bytes += cost_bytes;
+        self.buffer_limit.add_request(cost_bytes);
         self.pending_request_count += 1;
         self.submit_delay_report_if_due();
-        Ok(())
     }
 
     /// Notes that the oldest unordered request has waited for `delay`.
@@ -415,6 +465,8 @@ impl Clients {
     /// Returns the id of the connection.
     pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) -> Option<u64> {
         self.tail.remove_client(client);
+        self.subscribers.remove_subscriber(client);
+        self.submit_deferred_join(client);
         let connection_id = self.ids_by_client.get_mut(client)?.take()?;
         let connection = self.connections.get_mut(&connection_id)?;
         if !connection.has_submitted {
@@ -448,20 +500,10 @@ impl Clients {
             ids.push(id);
         }
         let origin_seq = self.origin.push_record(RecordType::Disconnect, &[&encode_disconnects(cause, &ids)]);
-        let (record_type, cost_bytes) = (RecordType::Disconnect, DISCONNECT_COST_BYTES as u32);
+        let header = RequestHeader::new(RecordType::Disconnect, DISCONNECT_COST_BYTES, self.caller_time);
         for id in &ids {
             let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
-            connection.submitted.push_back((
-                origin_seq,
-                RequestHeader {
-                    record_type,
-                    is_safe: false,
-                    cost_bytes,
-                    charge: None,
-                    work: 0,
-                    submitted_at: self.caller_time,
-                },
-            ));
+            connection.submitted.push_back((origin_seq, header));
         }
         self.submitted_disconnect_count += ids.len();
     }
@@ -472,6 +514,7 @@ impl Clients {
 
     /// Forgets the client of a connection that the sequencer has ended, so it needs no disconnect record.
     pub fn detach_client(&mut self, client: ClientKey) {
+        self.subscribers.remove_subscriber(client);
         if let Some(connection) = self.ids_by_client[client].take().and_then(|id| self.connections.get_mut(&id)) {
             connection.client = None;
         }
@@ -533,25 +576,29 @@ impl Clients {
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());
         shrink_if_sparse(&mut connection.submitted);
-        if matches!(request.record_type, RecordType::Join | RecordType::Leave) {
+        for _ in 0..request.change_count {
             connection.changes.as_mut().expect("the request is a change").remove_oldest_change();
             connection.changes.take_if(|changes| changes.count_changes() == 0);
         }
-        self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
-        assert!(self.pending_join_count <= self.pending_request_count);
+        if request.record_type != RecordType::Leave {
+            self.pending_join_count -= usize::from(request.change_count);
+        }
+        assert!(self.pending_join_count == 0 || self.pending_request_count > 0);
         assert!(self.sender_count <= self.pending_request_count);
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
         connection.work_window.confirm_request(request.work, self.position.saturating_sub(2 * self.round_count));
         let paced_until = connection.paced_until;
-        if let Some(client) = connection.client {
+        if let Some(client) = connection.client.filter(|_| request.cost_bytes == 0) {
+            if connection.outcome_state == OutcomeState::Registering {
+                connection.outcome_state = OutcomeState::Idle;
+                output.complete_registration(client);
+            }
+        } else if let Some(client) = connection.client {
             output.record_request_position(client, request.is_safe);
             let (RequestHeader { cost_bytes, is_safe, .. }, needs_round) = (request, self.needs_confirmation_round);
             let request = OrderedRequest { position: self.position, connection_id, cost_bytes, is_safe, needs_round };
-            if needs_round || !self.round_requests.is_empty() {
-                self.round_requests.push_back(request);
+            if self.begin_confirmation(output, request) {
                 self.is_round_awaited = self.is_round_awaited || output.is_awaiting_confirmation(client);
-            } else {
-                self.confirm_to_client(output, request);
             }
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
             self.waiting_disconnects.push_back((connection_id, cause));
@@ -564,6 +611,18 @@ impl Clients {
             self.windows.paced_connections.remove(&(time, connection_id));
             self.submit_held_requests(connection_id);
         }
+    }
+
+    /// Returns whether `request` waits for a confirmation round.
+    #[inline]
+    fn begin_confirmation(&mut self, output: &mut dyn Output, request: OrderedRequest) -> bool {
+        let awaits_round = request.needs_round || !self.round_requests.is_empty();
+        if awaits_round {
+            self.round_requests.push_back(request);
+        } else {
+            self.confirm_to_client(output, request);
+        }
+        awaits_round
     }
 
     /// Confirms `request`, unless it or an earlier one of its connection is a safe message that an active daemon lacks.
@@ -579,7 +638,7 @@ impl Clients {
             connection.withheld_count += 1;
             self.withheld_confirmations.push_back((position, request.connection_id, request.cost_bytes));
         } else {
-            output.confirm_request(client, request.cost_bytes as usize);
+            connection.outcome_state.deliver_confirmation(output, client, request.cost_bytes);
         }
     }
 
@@ -608,7 +667,9 @@ impl Clients {
             self.withheld_confirmations.pop_front();
             if let Some(connection) = self.connections.get_mut(&connection_id) {
                 connection.withheld_count -= 1;
-                connection.client.into_iter().for_each(|client| output.confirm_request(client, cost_bytes as usize));
+                if let Some(client) = connection.client {
+                    connection.outcome_state.deliver_confirmation(output, client, cost_bytes);
+                }
             }
         }
         shrink_if_sparse(&mut self.withheld_confirmations);
@@ -662,6 +723,7 @@ impl Clients {
         *self = Self {
             id_count: self.id_count,
             discarded_request_count,
+            is_stopping: self.is_stopping,
             caller_time: self.caller_time,
             highest_token: self.highest_token,
             tail: std::mem::take(&mut self.tail),

@@ -94,6 +94,13 @@ impl GroupWindows {
         }
     }
 
+    /// A record of a SUBSCRIBE counts like a series of joins, and at least like one join of a group with its own window.
+    pub fn compute_subscription_charge(&self, target_count: usize) -> Option<Charge> {
+        let delivery_count = (target_count as u32 * (WINDOW_DELIVERY_COUNT / SERIES_CHANGE_COUNT))
+            .clamp(WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT, WINDOW_DELIVERY_COUNT / 2);
+        self.create_charge("", Service::Agreed, delivery_count).filter(|_| target_count > 0)
+    }
+
     /// Safe messages have their own window, because they also wait for a daemon that has paused.
     fn create_charge(&self, owner: impl Hash, service: Service, delivery_count: u32) -> Option<Charge> {
         let delivery_count = NonZeroU32::new(delivery_count)?;

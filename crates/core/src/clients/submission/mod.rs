@@ -10,4 +10,4 @@ mod send_buffer_limit;
 mod work_window;
 
 pub(crate) use clients::Clients;
-pub use clients::{ConnectError, JoinError};
+pub use clients::{ConnectError, JoinError, ResumptionError};

@@ -54,6 +54,7 @@ impl Sequencer {
     pub(in crate::sequencer) fn remove_connections(&mut self, slot: Slot, body: &[u8]) -> Result<(), Malformed> {
         let (cause, mut ids) = decode_disconnects(body)?;
         ids.sort_unstable();
+        ids.iter().for_each(|&id| self.end_connections((slot, id)..=(slot, id)));
         let keys = ids.iter().map(|&id| (slot, id)).collect();
         let mut departure = Departure { cause: cause as u8, keys };
         self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
@@ -68,6 +69,7 @@ impl Sequencer {
 
     /// Removes the daemons in `slots` from their group, and then their connections from all groups.
     pub(in crate::sequencer) fn remove_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
+        slots.iterate_slots().for_each(|slot| self.end_connections((slot, 0)..=(slot, u64::MAX)));
         let mut departure = self.build_departure(slots, cause);
         self.remove_departed_members(&departure, DAEMON_GROUP);
         self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
@@ -81,6 +83,7 @@ impl Sequencer {
 
     /// Removes the connections of the daemons in `slots` from all groups. The daemons stay in theirs.
     pub(in crate::sequencer) fn remove_client_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
+        slots.iterate_slots().for_each(|slot| self.end_connections((slot, 0)..=(slot, u64::MAX)));
         let mut departure = self.build_departure(slots, cause);
         departure.keys.retain(|&(slot, id)| id != self.get_daemon(slot).identity.incarnation);
         self.run_departure_step(&mut departure, FIRST_STEP_COST, false);

@@ -4,6 +4,7 @@ use ordercast_wire::frame::split_frame;
 use smallvec::SmallVec;
 
 use super::large_groups::DENSE_MEMBER_COUNT;
+use crate::format::connection_record::ConnectionRecord;
 use crate::format::datagram::Malformed;
 use crate::format::record::{RecordType, decode_disconnects, split_origin_record};
 use crate::format::routing::{GroupName, Route, split_member};
@@ -71,6 +72,13 @@ impl Sequencer {
         let (record_type, record) = split_frame(record)?;
         let (incarnation, _, body) = split_origin_record(record)?;
         let count_dense = |name: &[u8]| self.large_groups.get_size(name).local_count;
+        let sum_views = |names: &mut dyn Iterator<Item = &[u8]>| {
+            names.fold(FanOut::default(), |fan_out, name| FanOut {
+                delivery_count: fan_out.delivery_count + self.count_members(name),
+                dense_count: fan_out.dense_count + count_dense(name),
+                is_fragment: false,
+            })
+        };
         Ok(match RecordType::decode(record_type)? {
             RecordType::FirstFragment | RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
             RecordType::Message | RecordType::Claim => {
@@ -91,14 +99,14 @@ impl Sequencer {
                     is_fragment: false,
                 }
             }
+            RecordType::Connection if !body.is_empty() => match postcard::from_bytes(split_member(body)?.1.0)? {
+                ConnectionRecord::Subscribe { groups, .. } => sum_views(&mut groups.iter().map(String::as_bytes)),
+                _ => FanOut::default(),
+            },
             RecordType::Disconnect => {
                 let slot = self.find_slot(incarnation).ok_or(Malformed)?;
                 let names = self.collect_group_names(slot, &decode_disconnects(body)?.1);
-                names.into_iter().fold(FanOut::default(), |fan_out, name| FanOut {
-                    delivery_count: fan_out.delivery_count + self.count_members(name),
-                    dense_count: fan_out.dense_count + count_dense(name),
-                    is_fragment: false,
-                })
+                sum_views(&mut names.into_iter())
             }
             _ => FanOut::default(),
         })

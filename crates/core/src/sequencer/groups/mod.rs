@@ -88,6 +88,9 @@ impl Sequencer {
             None => Some(Cow::Owned(DaemonSet::from_slot(*self.slots_by_name.get(parse_direct_name(name)?.1)?))),
         };
         let mut destinations = DaemonSet::from_union(route.iterate_names().filter_map(find_daemons));
+        if !self.subscriptions.is_empty() {
+            self.subscriptions.add_destinations(route, &mut destinations);
+        }
         if self.has_departures() {
             destinations.retain_all(&self.all_daemons);
         }
@@ -99,14 +102,20 @@ impl Sequencer {
     pub(super) fn route_names(&self, hash: u64, names: &[u8]) -> DaemonSet {
         let has_one_name = usize::from(names[0]) + 1 == names.len();
         match self.groups.find_hashed_group(hash, &names[1..]) {
-            Some(group) if has_one_name && !self.has_departures() => group.daemons.clone(),
+            Some(group) if has_one_name && !self.has_departures() => {
+                let mut destinations = group.daemons.clone();
+                if !self.subscriptions.is_empty() {
+                    self.subscriptions.add_destinations(Route::from_names(0, names), &mut destinations);
+                }
+                destinations
+            }
             _ => self.route_message(Route::from_names(0, names)),
         }
     }
 
-    /// Whether a client has joined a group. The table always has the group of the daemons.
+    /// Whether a client has joined a group, or subscribed to a prefix. The table always has the group of the daemons.
     pub fn has_client_groups(&self) -> bool {
-        self.groups.count_groups() > 1
+        self.groups.count_groups() > 1 || !self.subscriptions.is_empty()
     }
 
     pub(super) fn count_members(&self, name: &[u8]) -> usize {
@@ -136,13 +145,24 @@ impl Sequencer {
     ) -> Result<(), Malformed> {
         let name = fields.read_name("group name")?;
         let limit_bytes = if fields.0.is_empty() { DEFAULT_GROUP_TABLE_BYTES } else { fields.read_u64()? };
+        self.join_group_within_limit(slot, connection_id, member, name, limit_bytes);
+        Ok(())
+    }
+
+    pub(super) fn join_group_within_limit(
+        &mut self,
+        slot: Slot,
+        connection_id: u64,
+        member: &[u8],
+        name: &str,
+        limit_bytes: u64,
+    ) {
         if self.group_table_bytes + get_membership_cost(name.len(), member.len()) <= limit_bytes {
             self.join_group(slot, connection_id, member, name);
         } else if !self.connections.get(&(slot, connection_id)).is_some_and(|groups| groups.contains(name)) {
             let name = Bytes::copy_from_slice(name.as_bytes());
             self.emit_item(JOIN_REFUSED_ITEM, &[connection_id], name, DaemonSet::from_slot(slot));
         }
-        Ok(())
     }
 
     pub(super) fn join_group(&mut self, slot: Slot, connection_id: u64, member: &[u8], name: &str) {

@@ -1,0 +1,54 @@
+//! Turns a [`ConnectionItem`] into the events of its connection.
+
+use ordercast_wire::session::JoinRefusal;
+use ordercast_wire::subscription::SubscriptionEvent;
+
+use super::Delivery;
+use crate::Output;
+use crate::clients::submission::Clients;
+use crate::clients::subscribers::encode_event;
+use crate::format::connection_record::ConnectionItem;
+
+impl Delivery {
+    pub(super) fn handle_connection_item(
+        &mut self,
+        output: &mut dyn Output,
+        clients: &mut Clients,
+        connection_id: u64,
+        item: ConnectionItem,
+    ) {
+        if let ConnectionItem::Subscribed { released_id, .. } = item {
+            self.safe_payloads.record_release(released_id);
+        }
+        let Some(client) = clients.find_connection(connection_id).and_then(|each| each.client) else { return };
+        let position = self.position;
+        match item {
+            ConnectionItem::Subscribed { prefixes, refused_prefixes, is_last_record, .. } => {
+                for prefix in refused_prefixes.iter().map(|prefix| prefix.as_prefix()) {
+                    let event = SubscriptionEvent::SubscriptionRefused { reason: JoinRefusal::MembershipLimit, prefix };
+                    output.deliver_frame(client, &encode_event(event));
+                }
+                for prefix in prefixes {
+                    if !self.groups.add_subscription(clients, connection_id, &prefix) {
+                        continue;
+                    }
+                    let event =
+                        SubscriptionEvent::Subscription { position, is_subscribed: true, prefix: prefix.as_prefix() };
+                    clients.subscribers.deliver_event(output, client, &encode_event(event));
+                }
+                if is_last_record {
+                    clients.subscribers.record_join(output, client, position);
+                }
+            }
+            ConnectionItem::Unsubscribed(prefix) => {
+                if !self.groups.remove_subscription(connection_id, &prefix) {
+                    return;
+                }
+                let event =
+                    SubscriptionEvent::Subscription { position, is_subscribed: false, prefix: prefix.as_prefix() };
+                clients.subscribers.deliver_event(output, client, &encode_event(event));
+            }
+            ConnectionItem::Outcome(counts) => clients.withhold_outcome(output, connection_id, counts),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Submits a connection's [`ConnectionRecord`]s, and reports the outcome of its predecessor.
+//!
+//! A record that completes no request of the client has the cost 0, and the client sees no confirmation of it.
+
+use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
+use ordercast_wire::predecessor::{Outcome, Predecessor};
+use ordercast_wire::session::JoinRefusal;
+use ordercast_wire::subscription::{Prefix, Start, Target};
+
+use super::{Clients, OrderedRequest, RequestHeader};
+use crate::clients::delivery::Delivery;
+use crate::clients::subscribers::Replay;
+use crate::format::connection_record::{ConnectionRecord, MAX_TARGETS_PER_RECORD, RequestCounts};
+use crate::format::datagram::append_encoded;
+use crate::format::record::RecordType;
+use crate::{ClientKey, Config, Output};
+
+/// A violation of the client protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ResumptionError {
+    #[error("a SUBSCRIBE with a start in the past follows another JOIN or SUBSCRIBE")]
+    LateReplay,
+    #[error("a PREDECESSOR precedes the OUTCOME of the previous one")]
+    PendingQuery,
+}
+
+/// What a connection awaits from the sequencer's table of outcomes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum OutcomeState {
+    #[default]
+    Idle,
+    Registering,
+    Querying,
+    /// The outcome waits for the same conditions as the confirmation of a safe message.
+    Withheld(Outcome),
+}
+
+impl OutcomeState {
+    /// Confirms a request with `cost_bytes` to `client`, or with 0, delivers the withheld outcome.
+    #[inline]
+    pub(super) fn deliver_confirmation(&mut self, output: &mut dyn Output, client: ClientKey, cost_bytes: u32) {
+        if cost_bytes > 0 {
+            output.confirm_request(client, cost_bytes as usize);
+        } else if let Self::Withheld(outcome) = std::mem::take(self) {
+            let mut frame = Vec::new();
+            outcome.write(&mut frame);
+            output.deliver_frame(client, &frame);
+        }
+    }
+}
+
+fn encode_record(record: &ConnectionRecord) -> Vec<u8> {
+    let mut body = Vec::new();
+    append_encoded(&mut body, record);
+    body
+}
+
+impl Clients {
+    fn find_connection_id(&self, client: ClientKey) -> Option<u64> {
+        *self.ids_by_client.get(client)?
+    }
+
+    fn build_header(&self, cost_bytes: usize) -> RequestHeader {
+        RequestHeader::new(RecordType::Connection, cost_bytes, self.caller_time)
+    }
+
+    fn count_record(&mut self, connection_id: u64, header: RequestHeader) {
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        self.sender_count += usize::from(!connection.has_unordered_requests());
+        connection.has_submitted = true;
+        self.add_pending_request(header.cost_bytes as usize);
+    }
+
+    /// The record passes the connection's held requests.
+    fn submit_query(&mut self, connection_id: u64, record: &ConnectionRecord) {
+        let header = self.build_header(0);
+        self.count_record(connection_id, header);
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        connection.submit_record(&mut self.origin, header, [&encode_record(record), &[], &[]]);
+    }
+
+    fn queue_record(&mut self, connection_id: u64, header: RequestHeader, record: &ConnectionRecord) {
+        self.count_record(connection_id, header);
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        let parts = [&encode_record(record)[..], &[], &[]];
+        connection.queue_request(&mut self.origin, &mut self.windows, connection_id, header, parts);
+    }
+
+    /// See [`Node::register_client`](crate::Node::register_client).
+    pub fn register_client(&mut self, client: ClientKey, uid: u32) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        self.submit_query(connection_id, &ConnectionRecord::Register { uid });
+        self.connections.entry(connection_id).and_modify(|each| each.outcome_state = OutcomeState::Registering);
+    }
+
+    pub fn query_outcome(&mut self, client: ClientKey, predecessor: Predecessor) -> Result<(), ResumptionError> {
+        let Some(own_id) = self.find_connection_id(client) else { return Ok(()) };
+        let state = &mut self.connections.get_mut(&own_id).expect("the connection is open").outcome_state;
+        if *state != OutcomeState::Idle {
+            return Err(ResumptionError::PendingQuery);
+        }
+        *state = OutcomeState::Querying;
+        let Predecessor { generation, connection_id } = predecessor;
+        self.submit_query(own_id, &ConnectionRecord::QueryOutcome { generation, connection_id });
+        Ok(())
+    }
+
+    /// Handles the answer to that. A stop does not wait for it: the client asks again on its next connection.
+    pub fn withhold_outcome(&mut self, output: &mut dyn Output, connection_id: u64, counts: Option<RequestCounts>) {
+        let Some(connection) = self.connections.get_mut(&connection_id).filter(|_| !self.is_stopping) else { return };
+        connection.outcome_state = OutcomeState::Withheld(match counts {
+            Some(RequestCounts { request_count, denied_send_count }) => {
+                Outcome::Known { request_count, denied_send_count }
+            }
+            None => Outcome::Unknown,
+        });
+        let (position, needs_round) = (self.position, self.needs_confirmation_round);
+        self.is_round_awaited |= needs_round;
+        let request = OrderedRequest { position, connection_id, cost_bytes: 0, is_safe: true, needs_round };
+        self.begin_confirmation(output, request);
+    }
+
+    pub fn submit_refusal(&mut self, client: ClientKey, cost_bytes: usize, is_denied_send: bool) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        self.queue_record(connection_id, self.build_header(cost_bytes), &ConnectionRecord::Refusal { is_denied_send });
+    }
+
+    /// Causes an item for this daemon, whose position exceeds that of every event that any client has received so far.
+    pub fn query_position(&mut self, client: ClientKey) {
+        if let Some(connection_id) = self.find_connection_id(client).filter(|_| !self.is_stopping) {
+            self.submit_query(connection_id, &ConnectionRecord::QueryPosition);
+        }
+    }
+
+    /// Whether a record of the connection is submitted and has no position yet.
+    pub fn has_submitted_records(&self, client: ClientKey) -> bool {
+        self.find_connection_id(client).is_some_and(|id| !self.connections[&id].submitted.is_empty())
+    }
+
+    /// See [`Node::has_pending_requests`](crate::Node::has_pending_requests).
+    pub fn has_pending_requests(&self) -> bool {
+        let is_request = |header: &RequestHeader| header.cost_bytes > 0 && header.record_type != RecordType::Disconnect;
+        self.pending_request_count > 0
+            && self.connections.values().any(|connection| {
+                (!connection.held.is_empty() && !connection.is_join_deferred)
+                    || connection.submitted.iter().any(|(_, header)| is_request(header))
+            })
+    }
+
+    pub fn unsubscribe_prefix(&mut self, client: ClientKey, prefix: Prefix, cost_bytes: usize) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        self.queue_record(connection_id, self.build_header(cost_bytes), &ConnectionRecord::Unsubscribe(prefix.into()));
+    }
+
+    /// See [`Node::subscribe_targets`](crate::Node::subscribe_targets).
+    pub fn subscribe_targets<'a>(
+        &mut self,
+        (config, delivery): (&Config, Option<&Delivery>),
+        client: ClientKey,
+        (start, targets): (Start, &[Target<'a>]),
+        cost_bytes: usize,
+    ) -> Result<Vec<(&'a str, JoinRefusal)>, ResumptionError> {
+        let Some(connection_id) = self.find_connection_id(client) else { return Ok(Vec::new()) };
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        if std::mem::replace(&mut connection.has_joined, true) && start != Start::Now {
+            return Err(ResumptionError::LateReplay);
+        }
+        let (mut accepted_targets, mut refusals) = (Vec::new(), Vec::new());
+        let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
+        for &target in targets {
+            if let Target::Group(group) = target {
+                if group.starts_with(DIRECT_ADDRESS_PREFIX) {
+                    refusals.push((group, JoinRefusal::InvalidGroupName));
+                    continue;
+                } else if membership_count + self.pending_join_count >= config.tuning.max_membership_count
+                    && !connection.is_joined(connection_id, group, delivery)
+                {
+                    refusals.push((group, JoinRefusal::MembershipLimit));
+                    continue;
+                }
+                self.pending_join_count += 1;
+                connection.changes.get_or_insert_default().add_change(group, true);
+            }
+            accepted_targets.push(target);
+        }
+        // A stop does not wait for a replay.
+        let awaits_replay = start != Start::Now && !self.is_stopping;
+        connection.is_join_deferred |= awaits_replay;
+        let omitted_sender_id = (!connection.receives_own_messages).then_some(connection_id);
+        let replay = (start != Start::Now).then(|| Replay::new(client, start, &accepted_targets, omitted_sender_id));
+        self.subscribers.add_subscriber(client, replay);
+        let record_count = accepted_targets.len().div_ceil(MAX_TARGETS_PER_RECORD).max(1);
+        let mut chunks = accepted_targets.chunks(MAX_TARGETS_PER_RECORD);
+        for is_last_record in (1..=record_count).map(|number| number == record_count) {
+            let (mut groups, mut prefixes) = (Vec::new(), Vec::new());
+            for target in chunks.next().unwrap_or_default() {
+                match *target {
+                    Target::Group(group) => groups.push(group.to_owned()),
+                    Target::Prefix(prefix) => prefixes.push(prefix.into()),
+                }
+            }
+            let header = RequestHeader {
+                change_count: groups.len() as u16,
+                awaits_replay,
+                charge: self.windows.groups.compute_subscription_charge(groups.len() + prefixes.len()),
+                ..self.build_header(if is_last_record { cost_bytes } else { 0 })
+            };
+            let limit_bytes = config.tuning.max_group_table_bytes;
+            let record = ConnectionRecord::Subscribe { groups, prefixes, limit_bytes, is_last_record };
+            self.queue_record(connection_id, header, &record);
+        }
+        Ok(refusals)
+    }
+
+    /// Submits the SUBSCRIBE that has waited for its replay, if there is one, and the requests behind it.
+    pub fn submit_deferred_join(&mut self, client: ClientKey) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        // An earlier held request waits for a window, which resumes the connection.
+        if std::mem::take(&mut connection.is_join_deferred)
+            && connection.held.front().is_some_and(|(header, _)| header.awaits_replay)
+        {
+            self.submit_held_requests(connection_id);
+        }
+    }
+
+    /// From now on, only accepted requests become records.
+    pub fn begin_stop(&mut self) {
+        self.is_stopping = true;
+        (0..self.ids_by_client.len()).for_each(|client| self.submit_deferred_join(client));
+    }
+}

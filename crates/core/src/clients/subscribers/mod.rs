@@ -1,0 +1,141 @@
+//! The connections that have sent a SUBSCRIBE: their PROGRESS frames, and their replays.
+
+mod replay;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ordercast_wire::subscription::SubscriptionEvent;
+
+use crate::clients::delivery::Delivery;
+use crate::clients::submission::Clients;
+use crate::transport::context::Context;
+use crate::{ClientKey, Output, Time};
+pub(crate) use replay::Replay;
+
+/// Between two PROGRESS frames outside a replay. It must be much shorter than the history.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+/// How long before them a daemon without new items queries the cluster's position.
+const POSITION_QUERY_LEAD: Duration = Duration::from_millis(250);
+/// Between two checks of a replay that waits for its reader or for a record.
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub(crate) fn encode_event(event: SubscriptionEvent) -> Vec<u8> {
+    let mut frame = Vec::new();
+    event.write(&mut frame);
+    frame
+}
+
+#[derive(Default)]
+pub(crate) struct Subscribers {
+    /// The position of each client's last PROGRESS outside a replay, or 0.
+    positions: BTreeMap<ClientKey, u64>,
+    /// The clients that get a PROGRESS in the next poll.
+    new_clients: Vec<ClientKey>,
+    progress_at: Time,
+    /// The position of the last periodic PROGRESS, until the query before the next one is due.
+    progress_position: Option<u64>,
+    replays: BTreeMap<ClientKey, Replay>,
+    replay_poll_at: Time,
+}
+
+impl Subscribers {
+    pub fn add_subscriber(&mut self, client: ClientKey, replay: Option<Replay>) {
+        self.positions.insert(client, 0);
+        match replay {
+            Some(replay) => {
+                self.replays.insert(client, replay);
+                self.replay_poll_at = Time(0);
+            }
+            None => self.new_clients.push(client),
+        }
+    }
+
+    pub fn remove_subscriber(&mut self, client: ClientKey) {
+        self.positions.remove(&client);
+        self.replays.remove(&client);
+    }
+
+    pub fn is_replaying(&self, client: ClientKey) -> bool {
+        self.replays.contains_key(&client)
+    }
+
+    /// Delivers an event that has a position, or holds it until the client's replay has reached that.
+    #[inline]
+    pub fn deliver_event(&mut self, output: &mut dyn Output, client: ClientKey, frame: &[u8]) {
+        if !self.replays.is_empty()
+            && let Some(replay) = self.replays.get_mut(&client)
+        {
+            replay.hold_event(output, frame);
+        } else {
+            output.deliver_frame(client, frame);
+        }
+    }
+
+    /// Notes that a SUBSCRIBE of the client has `position`.
+    pub fn record_join(&mut self, output: &mut dyn Output, client: ClientKey, position: u64) {
+        if let Some(replay) = self.replays.get_mut(&client) {
+            replay.join_position.get_or_insert(position);
+            self.replay_poll_at = Time(0);
+        }
+        self.positions.insert(client, position);
+        self.deliver_event(
+            output,
+            client,
+            &encode_event(SubscriptionEvent::Progress { position, is_replaying: false }),
+        );
+    }
+
+    /// Tells a subscriber outside a replay that it has had every event up to `position`, unless it knows that.
+    pub fn report_progress(&mut self, output: &mut dyn Output, client: ClientKey, position: u64) {
+        if !self.is_replaying(client)
+            && let Some(reported_position) = self.positions.get_mut(&client).filter(|each| **each < position)
+        {
+            *reported_position = position;
+            output.deliver_frame(client, &encode_event(SubscriptionEvent::Progress { position, is_replaying: false }));
+        }
+    }
+
+    fn poll_progress(&mut self, context: &mut Context, clients: &mut Clients, position: u64) {
+        for client in std::mem::take(&mut self.new_clients) {
+            self.report_progress(context.output, client, position);
+        }
+        if self.progress_position.is_some() && context.check_deadline(self.progress_at) {
+            if self.progress_position.take() == Some(position)
+                && let Some(&client) = self.positions.keys().next()
+                && !clients.has_submitted_records(client)
+            {
+                clients.query_position(client);
+                context.wake_now();
+            }
+            self.progress_at = context.now + POSITION_QUERY_LEAD;
+        }
+        if self.progress_position.is_none() && context.check_deadline(self.progress_at) {
+            for client in Vec::from_iter(self.positions.keys().copied()) {
+                self.report_progress(context.output, client, position);
+            }
+            self.progress_position = Some(position);
+            self.progress_at = context.now + (PROGRESS_INTERVAL - POSITION_QUERY_LEAD);
+            context.wake_at(self.progress_at);
+        }
+    }
+}
+
+impl Clients {
+    /// Sends the PROGRESS frames that are due, and advances the replays.
+    #[inline]
+    pub fn poll_subscribers(&mut self, context: &mut Context, delivery: &Delivery, generation: u64) {
+        let Some(position) = delivery.find_complete_position().filter(|_| !self.subscribers.positions.is_empty())
+        else {
+            return;
+        };
+        let mut subscribers = std::mem::take(&mut self.subscribers);
+        if !subscribers.replays.is_empty()
+            && context.check_interval(&mut subscribers.replay_poll_at, REPLAY_POLL_INTERVAL)
+        {
+            subscribers.replays.retain(|_, replay| replay.poll_replay(context, self, generation));
+        }
+        subscribers.poll_progress(context, self, position);
+        self.subscribers = subscribers;
+    }
+}

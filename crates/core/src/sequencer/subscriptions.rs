@@ -1,0 +1,178 @@
+//! Prefix subscriptions, and the records that add all targets of a SUBSCRIBE at one position.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::Sequencer;
+use super::groups::ConnectionKey;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::base::digest::Digest;
+use crate::format::connection_record::{ConnectionItem, ConnectionRecord};
+use crate::format::datagram::{Malformed, append_encoded};
+use crate::format::item::CONNECTION_ITEM;
+use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
+use crate::format::routing::Route;
+
+/// Bounds the size of a snapshot.
+const MAX_SUBSCRIPTION_COUNT: usize = 65_536;
+/// Bounds the time of a disconnect.
+const MAX_CONNECTION_SUBSCRIPTION_COUNT: usize = 4096;
+/// The values of `shard_count` for one text. Each takes one more lookup for a message that has the prefix.
+const MAX_SHARDING_COUNT: usize = 32;
+
+#[derive(Default)]
+struct Subscribers {
+    daemons: DaemonSet,
+    connection_counts: BTreeMap<Slot, u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Subscriptions {
+    prefixes_by_connection: BTreeMap<ConnectionKey, BTreeSet<OwnedPrefix>>,
+    /// The following fields derive from that.
+    #[serde(skip)]
+    table: PrefixTable<Subscribers>,
+    #[serde(skip)]
+    subscription_count: usize,
+    /// The wrapping sum of [`hash_subscription`].
+    #[serde(skip)]
+    pub checksum: u64,
+}
+
+fn hash_subscription((slot, connection_id): ConnectionKey, prefix: &OwnedPrefix) -> u64 {
+    let mut digest = Digest::default();
+    digest.add_words([slot.into(), connection_id, crc32fast::hash(prefix.prefix.as_bytes()).into()]);
+    digest.add_words([prefix.shard_index, prefix.shard_count].map(u64::from));
+    digest.0
+}
+
+impl Subscriptions {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
+    /// Adds the daemons with a subscriber of one of the groups of `route` to `destinations`.
+    pub fn add_destinations(&self, route: Route, destinations: &mut DaemonSet) {
+        let mut add_daemons = |Subscribers { daemons, .. }: &Subscribers| {
+            if daemons.is_bitmap() {
+                *destinations = DaemonSet::from_union([&*destinations, daemons].into_iter().map(Cow::Borrowed));
+            } else {
+                daemons.iterate_slots().for_each(|slot| destinations.insert(slot));
+            }
+        };
+        route.iterate_names().for_each(|name| self.table.for_each_match(name, &mut add_daemons));
+    }
+
+    pub fn rebuild_table(&mut self) {
+        for (key, prefixes) in std::mem::take(&mut self.prefixes_by_connection) {
+            prefixes.iter().for_each(|prefix| self.insert_subscription(key, prefix));
+        }
+    }
+
+    fn is_within_limits(&self, key: ConnectionKey, prefix: &OwnedPrefix) -> bool {
+        let prefixes = self.prefixes_by_connection.get(&key);
+        prefixes.is_some_and(|prefixes| prefixes.contains(prefix))
+            || (self.subscription_count < MAX_SUBSCRIPTION_COUNT
+                && prefixes.map_or(0, BTreeSet::len) < MAX_CONNECTION_SUBSCRIPTION_COUNT
+                && self.table.count_other_shardings(prefix) < MAX_SHARDING_COUNT)
+    }
+
+    fn insert_subscription(&mut self, key @ (slot, _): ConnectionKey, prefix: &OwnedPrefix) {
+        if !self.prefixes_by_connection.entry(key).or_default().insert(prefix.clone()) {
+            return;
+        }
+        self.subscription_count += 1;
+        self.checksum = self.checksum.wrapping_add(hash_subscription(key, prefix));
+        self.table.update_value(prefix, |subscribers| {
+            *subscribers.connection_counts.entry(slot).or_default() += 1;
+            subscribers.daemons.insert(slot);
+            true
+        });
+    }
+
+    fn remove_subscription(&mut self, key @ (slot, _): ConnectionKey, prefix: &OwnedPrefix) {
+        let Some(prefixes) = self.prefixes_by_connection.get_mut(&key) else { return };
+        if !prefixes.remove(prefix) {
+            return;
+        } else if prefixes.is_empty() {
+            self.prefixes_by_connection.remove(&key);
+        }
+        self.subscription_count -= 1;
+        self.checksum = self.checksum.wrapping_sub(hash_subscription(key, prefix));
+        self.table.update_value(prefix, |Subscribers { daemons, connection_counts }| {
+            *connection_counts.get_mut(&slot).expect("the table has each subscription") -= 1;
+            if connection_counts[&slot] == 0 {
+                connection_counts.remove(&slot);
+                daemons.remove(slot);
+            }
+            !connection_counts.is_empty()
+        });
+    }
+}
+
+impl Sequencer {
+    /// Applies the encoded [`ConnectionRecord`] of the connection `key`, and returns whether it completes a request.
+    pub(super) fn apply_connection_record(
+        &mut self,
+        key @ (slot, connection_id): ConnectionKey,
+        member: &[u8],
+        encoded_record: &[u8],
+    ) -> Result<bool, Malformed> {
+        let record: ConnectionRecord = postcard::from_bytes(encoded_record)?;
+        let is_request = record.is_request();
+        match record {
+            ConnectionRecord::Register { uid } => self.outcomes.register_connection(key, uid),
+            ConnectionRecord::QueryOutcome { generation, connection_id } => {
+                self.query_outcome(key, generation, connection_id)
+            }
+            ConnectionRecord::Refusal { is_denied_send: true } => self.outcomes.count_denied_send(key),
+            ConnectionRecord::Refusal { is_denied_send: false } | ConnectionRecord::QueryPosition => {}
+            ConnectionRecord::Subscribe { groups, prefixes, limit_bytes, is_last_record } => {
+                self.subscribe_prefixes(key, prefixes, is_last_record);
+                for name in groups {
+                    self.join_group_within_limit(slot, connection_id, member, &name, limit_bytes);
+                }
+            }
+            ConnectionRecord::Unsubscribe(prefix) => {
+                self.subscriptions.remove_subscription(key, &prefix);
+                self.emit_connection_item(key, &ConnectionItem::Unsubscribed(prefix));
+            }
+        }
+        Ok(is_request)
+    }
+
+    fn subscribe_prefixes(&mut self, key @ (slot, _): ConnectionKey, prefixes: Vec<OwnedPrefix>, is_last_record: bool) {
+        let (prefixes, refused_prefixes): (Vec<_>, _) = prefixes.into_iter().partition(|prefix| {
+            let is_accepted = self.subscriptions.is_within_limits(key, prefix);
+            if is_accepted {
+                self.subscriptions.insert_subscription(key, prefix);
+            }
+            is_accepted
+        });
+        if !prefixes.is_empty() && self.suspended_daemons.contains(slot) {
+            self.send_skipped_payloads(slot, None);
+        }
+        let released_id = self.safe.get_released_id();
+        let item = ConnectionItem::Subscribed { prefixes, refused_prefixes, released_id, is_last_record };
+        self.emit_connection_item(key, &item);
+    }
+
+    /// Removes the subscriptions of the connections in `keys`, none of which gets another request ordered.
+    pub(super) fn end_connections(&mut self, keys: RangeInclusive<ConnectionKey>) {
+        let connections = self.subscriptions.prefixes_by_connection.range(keys.clone());
+        for (key, prefixes) in Vec::from_iter(connections.map(|(&key, prefixes)| (key, prefixes.clone()))) {
+            prefixes.iter().for_each(|prefix| self.subscriptions.remove_subscription(key, prefix));
+        }
+        self.record_outcomes(keys);
+    }
+
+    pub(super) fn emit_connection_item(&mut self, (slot, connection_id): ConnectionKey, item: &ConnectionItem) {
+        let mut body = Vec::new();
+        append_encoded(&mut body, item);
+        self.emit_item(CONNECTION_ITEM, &[connection_id], body.into(), DaemonSet::from_slot(slot));
+    }
+}

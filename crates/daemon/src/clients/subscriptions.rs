@@ -1,0 +1,149 @@
+//! The frames of the capabilities `subscriptions` and `resending`. The node has their logic, and this their access checks.
+
+use std::io;
+use std::rc::Rc;
+
+use ordercast_core::status::State;
+use ordercast_core::{ClientKey, ConnectError, Node, Time};
+use ordercast_wire::event::ViewCause;
+use ordercast_wire::frame::split_frame;
+use ordercast_wire::handshake::RejectReason;
+use ordercast_wire::limits::DAEMON_GROUP;
+use ordercast_wire::predecessor::{PREDECESSOR_FRAME, Predecessor};
+use ordercast_wire::session::get_frame_cost_bytes;
+use ordercast_wire::subscription::{SUBSCRIBE_FRAME, SubscriptionRequest, Target, UNSUBSCRIBE_FRAME};
+
+use super::Clients;
+use super::access::Permissions;
+use super::credentials::read_credentials;
+use super::denials::AccessState;
+use super::handshake::Rejection;
+use super::input::InputError;
+
+/// The state of a hello with the capability `resending`, which the node knows before the client gets its WELCOME.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Registration {
+    Unordered,
+    Ordered,
+}
+
+impl AccessState {
+    /// Whether `frame` belongs to one of the two capabilities, and the client has announced that.
+    #[inline]
+    pub fn accepts_resumption_frame(&self, frame: &[u8]) -> bool {
+        match split_frame(frame) {
+            Ok((SUBSCRIBE_FRAME | UNSUBSCRIBE_FRAME, _)) => self.accepts_subscriptions,
+            Ok((PREDECESSOR_FRAME, _)) => self.resending_uid.is_some(),
+            _ => false,
+        }
+    }
+}
+
+impl Clients {
+    /// Advances the registration of a hello that `node` knows. Returns `None` until that is ordered or `deadline` has
+    /// expired, and then whether it is ordered.
+    pub(super) fn poll_registration(
+        &mut self,
+        key: ClientKey,
+        node: &mut Node,
+        deadline: Time,
+    ) -> Result<Option<bool>, Rejection> {
+        let connection = &mut self.connections[key];
+        if connection.registration.is_none() {
+            connection.registration = Some(Registration::Unordered);
+            self.registration_count += 1;
+            let uid = read_credentials(&connection.stream).map_err(io::Error::from)?.uid;
+            connection.access.resending_uid = Some(uid);
+            node.register_client(key, uid);
+        }
+        let is_ordered = connection.registration == Some(Registration::Ordered);
+        if matches!(node.get_state(), State::Stopping | State::Stopped) {
+            Err(Rejection(RejectReason::Stopping, ConnectError::Stopping.to_string()))
+        } else if is_ordered || self.now >= deadline {
+            self.end_registration(key);
+            Ok(Some(is_ordered))
+        } else {
+            self.schedule.set_timer(key, connection, deadline);
+            Ok(None)
+        }
+    }
+
+    /// Implements `Output::complete_registration`.
+    pub fn complete_registration(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        connection.registration = Some(Registration::Ordered);
+        self.schedule.mark_runnable(key, connection);
+    }
+
+    /// Returns whether the connection had a registration.
+    pub(super) fn end_registration(&mut self, key: ClientKey) -> bool {
+        let had_registration = self.connections[key].registration.take().is_some();
+        self.registration_count -= usize::from(had_registration);
+        had_registration
+    }
+
+    /// Makes `node` forget a hello that has ended without a WELCOME.
+    pub(super) fn cancel_registration(&mut self, key: ClientKey, node: &mut Node) {
+        if self.end_registration(key) {
+            node.disconnect_client(key, ViewCause::Disconnect);
+        }
+    }
+
+    /// Handles a frame for which [`AccessState::accepts_resumption_frame`] holds, and returns its cost.
+    #[cold]
+    pub(super) fn submit_resumption_frame(
+        &mut self,
+        key: ClientKey,
+        node: &mut Node,
+        frame: &[u8],
+        permissions: Option<Rc<Permissions>>,
+    ) -> Result<usize, InputError> {
+        let cost_bytes = get_frame_cost_bytes(frame.len());
+        if split_frame(frame)?.0 == PREDECESSOR_FRAME {
+            let predecessor = Predecessor::decode(frame)?;
+            node.query_outcome(key, predecessor)?;
+            self.end_predecessor(key, node, predecessor);
+            return Ok(cost_bytes);
+        }
+        match SubscriptionRequest::decode(frame)? {
+            SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(key, prefix, cost_bytes),
+            SubscriptionRequest::Subscribe { start, targets } => {
+                let is_daemon_group_allowed = self.connections[key].is_daemon_group_allowed;
+                let (targets, denied_targets): (Vec<_>, Vec<_>) = targets.into_iter().partition(|&target| {
+                    permissions.as_ref().is_none_or(|permissions| permissions.allows_target(target))
+                        || (is_daemon_group_allowed && target == Target::Group(DAEMON_GROUP))
+                        || matches!(target, Target::Group(group) if node.is_joined(key, group))
+                });
+                for (group, reason) in node.subscribe_targets(key, start, &targets, cost_bytes)? {
+                    self.refuse_join(key, group, reason);
+                }
+                for target in denied_targets {
+                    match target {
+                        Target::Group(group) => self.deny_join(key, group),
+                        Target::Prefix(prefix) => self.deny_subscription(key, prefix),
+                    }
+                }
+            }
+        }
+        self.connections[key].credit.add_request(cost_bytes);
+        Ok(cost_bytes)
+    }
+
+    /// Ends `predecessor` if it is a session of this daemon with the capability `resending`, and with the uid of `key`.
+    /// Every client knows the connection ids, and one uid can be two users on two hosts.
+    fn end_predecessor(&mut self, key: ClientKey, node: &Node, predecessor: Predecessor) {
+        let Some(previous_key) = node.find_client(predecessor) else { return };
+        let uid = self.connections[key].access.resending_uid;
+        let previous = &mut self.connections[previous_key];
+        if previous.access.resending_uid != uid || previous.registration.is_some() {
+            return;
+        }
+        if previous.is_hangup_pending() {
+            previous.handle_hangup();
+            self.schedule.mark_runnable(previous_key, previous);
+        } else if previous.disconnect_cause.is_none() {
+            let successor = self.connections[key].name.clone();
+            self.report_violation(previous_key, &InputError::OpenPredecessor { successor });
+        }
+    }
+}
