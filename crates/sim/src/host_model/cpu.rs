@@ -12,6 +12,10 @@ use super::profile::CpuProfile;
 /// The time of the daemon's fixed computation on a median host, and the range of a factor that varies between samples.
 const REFERENCE_TIME: Duration = Duration::from_micros(5);
 const REFERENCE_NOISE_RATIO: f64 = 1.3;
+/// The standard deviation of the logarithm of a stall at a wake-up.
+const WAKE_UP_STALL_SPREAD: f64 = 0.75;
+/// The wake-ups before the start of a run, whose stalls are in the first sample of the steal time.
+const BOOT_WAKE_UP_COUNT: f64 = 500.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Thread {
@@ -44,6 +48,7 @@ pub(super) struct Cpu {
     /// This host's time for some work, divided by that of a median host.
     cost_factor: f64,
     stalls: Stalls,
+    wake_up_stalls: WakeUpStalls,
     rng: Rng,
 }
 
@@ -57,10 +62,35 @@ struct Stalls {
     rng: Rng,
 }
 
+/// An idle virtual core must wait for a physical one.
+struct WakeUpStalls {
+    probability: f64,
+    median_ns: f64,
+    rng: Rng,
+}
+
+fn draw_normal_deviate(rng: &mut Rng) -> f64 {
+    (2.0 * draw_exponential(rng)).sqrt() * (TAU * rng.f64()).cos()
+}
+
+impl WakeUpStalls {
+    fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
+        let probability = profile.max_wake_up_stall_probability * rng.f64().powi(3);
+        Self { probability, median_ns: profile.wake_up_stall_us * 1e3, rng }
+    }
+
+    #[inline]
+    fn draw_stall_ns(&mut self) -> f64 {
+        if self.rng.f64() >= self.probability {
+            return 0.0;
+        }
+        self.median_ns * (WAKE_UP_STALL_SPREAD * draw_normal_deviate(&mut self.rng)).exp()
+    }
+}
+
 impl Stalls {
     fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
-        let normal_deviate = (2.0 * draw_exponential(&mut rng)).sqrt() * (TAU * rng.f64()).cos();
-        let steal_ratio = profile.steal_ratio * (profile.steal_spread * normal_deviate).exp();
+        let steal_ratio = profile.steal_ratio * (profile.steal_spread * draw_normal_deviate(&mut rng)).exp();
         let [min_ns, max_ns] = [profile.min_stall_us, profile.max_stall_us].map(|time_us| time_us * 1e3);
         let mean_ns = (max_ns / min_ns).ln() / (1.0 / min_ns - 1.0 / max_ns);
         let mean_gap_ns = mean_ns / steal_ratio;
@@ -82,9 +112,11 @@ impl Stalls {
 
 impl Cpu {
     pub fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
+        let wake_up_stalls = WakeUpStalls::new(profile, Rng::with_seed(!rng.get_seed()));
+        let boot_steal_ns = BOOT_WAKE_UP_COUNT * wake_up_stalls.probability * wake_up_stalls.median_ns;
         Self {
             usage: CpuUsage::default(),
-            totals: CpuSample::default(),
+            totals: CpuSample { steal_time: Duration::from_nanos(boot_steal_ns as u64), ..CpuSample::default() },
             pauses: (Time::NEVER, Duration::ZERO, Duration::ZERO),
             core_ends: vec![Time(0); profile.core_count],
             thread_ends: [Time(0); 3],
@@ -92,6 +124,7 @@ impl Cpu {
             thread: Thread::Daemon,
             cost_factor: profile.speed_ratio.powf(rng.f64() - 0.5),
             stalls: Stalls::new(profile, rng.fork()),
+            wake_up_stalls,
             rng,
         }
     }
@@ -137,9 +170,12 @@ impl Cpu {
         if thread == Thread::Daemon {
             self.totals.run_queue_time += core_end - runnable_at;
         }
+        let is_wake_up = ready_at > core_end.max(self.get_thread_end(thread));
+        let stall_ns = if is_wake_up { self.wake_up_stalls.draw_stall_ns() as u64 } else { 0 };
+        self.record_steal(stall_ns);
         self.core_index = core_index;
         self.thread = thread;
-        self.core_ends[core_index] = start;
+        self.core_ends[core_index] = Time(start.0 + stall_ns);
         self.thread_ends[thread as usize] = start;
         Some(start)
     }
@@ -168,11 +204,16 @@ impl Cpu {
     fn occupy_core(&mut self, cost_ns: f64) -> Duration {
         let work_ns = cost_ns * self.cost_factor;
         let stall_ns = self.stalls.draw_stall_ns(work_ns) as u64;
-        self.usage.steal_time += Duration::from_nanos(stall_ns);
-        self.totals.steal_time += Duration::from_nanos(stall_ns);
+        self.record_steal(stall_ns);
         self.totals.busy_time += Duration::from_nanos(work_ns as u64);
         self.core_ends[self.core_index].0 += work_ns as u64 + stall_ns;
         Duration::from_nanos(work_ns as u64)
+    }
+
+    #[inline]
+    fn record_steal(&mut self, stall_ns: u64) {
+        self.usage.steal_time += Duration::from_nanos(stall_ns);
+        self.totals.steal_time += Duration::from_nanos(stall_ns);
     }
 
     /// Delays the next job of the present thread by an exponential time, without occupying a core.

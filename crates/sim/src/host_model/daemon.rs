@@ -64,6 +64,9 @@ impl Daemon {
         if let Some(woken_at) = output.clients.wake_clients(environment, output.cpu) {
             output.record_stage_delay(Stage::ToClient, woken_at - now);
         }
+        if costs.send_wait_ns > 0.0 {
+            output.cpu.delay_thread(costs.send_wait_ns * output.sent_packet_count as f64);
+        }
         self.real_time += real_start.map_or(Duration::ZERO, |start| read_thread_cpu_time() - start);
     }
 

@@ -119,6 +119,7 @@ impl Host {
             interface: &mut self.interface,
             clients: &mut self.clients,
             cost_ns: environment.profile.daemon.iteration_ns,
+            sent_packet_count: 0,
         };
         self.daemon.as_mut().expect("a ready thread has a process").run_iteration(&mut output);
     }

@@ -46,6 +46,7 @@ pub(super) struct ModelOutput<'a> {
     pub clients: &'a mut Clients,
     /// The work since the last flush.
     pub cost_ns: f64,
+    pub sent_packet_count: usize,
 }
 
 impl ModelOutput<'_> {
@@ -98,6 +99,7 @@ impl Output for ModelOutput<'_> {
     fn flush_datagrams(&mut self) {
         self.close_packet();
         self.cpu.run_work(std::mem::take(&mut self.cost_ns));
+        self.sent_packet_count += self.state.packets.len();
         for packet in self.state.packets.drain(..) {
             let time = self.cpu.run_work(self.environment.profile.daemon.sent_packet_ns);
             self.interface.send_packet(Packet { time, sent_at: time, ..packet });

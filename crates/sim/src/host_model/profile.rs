@@ -6,8 +6,9 @@ use serde::Deserialize;
 use toml::{Table, Value};
 
 /// The first one has the values that another omits.
-const PRESETS: [(&str, &str); 3] = [
+const PRESETS: [(&str, &str); 4] = [
     ("measured", include_str!("../../hosts/measured.toml")),
+    ("contended", include_str!("../../hosts/contended.toml")),
     ("cloud", include_str!("../../hosts/cloud.toml")),
     ("delay-only", include_str!("../../hosts/delay-only.toml")),
 ];
@@ -36,6 +37,11 @@ pub(super) struct CpuProfile {
     /// Each order of magnitude between these has the same share of the stalled time.
     pub min_stall_us: f64,
     pub max_stall_us: f64,
+    /// An idle core of the worst host stalls with this probability when it gets work. Each host has this value times the
+    /// cube of a uniform number.
+    pub max_wake_up_stall_probability: f64,
+    /// The median of those stalls, which are log-normal.
+    pub wake_up_stall_us: f64,
     /// From the start of the load, this share of the hosts stops all threads for `pause_ms` in each `pause_period_ms`.
     /// The latencies omit their clients.
     pub pausing_share: f64,
@@ -89,6 +95,8 @@ pub(super) struct DaemonCosts {
     pub wake_up_delay_ns: f64,
     pub iteration_ns: f64,
     pub sent_packet_ns: f64,
+    /// The further wait for each sent packet, which uses no core: the tunnel's thread wakes up on the daemon's core.
+    pub send_wait_ns: f64,
     pub received_packet_ns: f64,
     /// For each datagram and each byte, sent or received.
     pub datagram_ns: f64,
