@@ -19,6 +19,8 @@ use crate::format::item::{SAFE_PAYLOAD_ITEM, compute_item_checksum, compute_sum_
 /// The most that an item takes in an index, without its body and the bitmap of its destinations.
 pub(crate) const ITEM_BYTES: usize = size_of::<Row>() + size_of::<Bytes>();
 const _: () = assert!(size_of::<Holders>() <= size_of::<Bytes>());
+/// About one in this many payloads outside the log has a recipient on a given replica.
+const PAYLOADS_PER_COPY: usize = 16;
 
 /// One layout serves a frame and a payload outside the log, so that the passes over all rows need no branch.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +61,9 @@ pub(crate) struct ItemIndex {
     /// The sum of [`Item::get_unshared_bytes`].
     #[serde(skip)]
     unshared_bytes: usize,
+    /// The part of that for payloads outside the log.
+    #[serde(skip)]
+    payload_bytes: usize,
     /// The items that [`Self::iterate_new_items`] has returned.
     #[serde(skip)]
     visited_count: usize,
@@ -97,6 +102,7 @@ impl ItemIndex {
     #[inline(always)]
     fn push_row(&mut self, position: u64, destinations: DaemonSet, content: Content) {
         self.unshared_bytes += content.get_unshared_bytes(position);
+        self.payload_bytes += content.byte_count as usize * usize::from(content.is_payload);
         self.rows.push(Row { position, destinations, content });
     }
 
@@ -157,12 +163,13 @@ impl ItemIndex {
             taken
         }
         let (unshared_bytes, visited_count) = (take(&mut self.unshared_bytes), take(&mut self.visited_count));
-        let Self { rows, bodies, holders, .. } = self;
+        let Self { rows, bodies, holders, payload_bytes, .. } = self;
         Self {
             rows: take_column(rows),
             bodies: take_column(bodies),
             holders: take_column(holders),
             unshared_bytes,
+            payload_bytes: take(payload_bytes),
             visited_count,
         }
     }
@@ -180,6 +187,12 @@ impl ItemIndex {
     #[inline]
     pub fn get_unshared_bytes(&self) -> usize {
         self.unshared_bytes
+    }
+
+    /// Estimates the bytes that a replica touches to serve these items. It copies few of the payloads outside the log.
+    #[inline]
+    pub fn estimate_work_bytes(&self) -> usize {
+        self.unshared_bytes - self.payload_bytes + self.payload_bytes / PAYLOADS_PER_COPY
     }
 
     /// Returns 0 if the index is empty.

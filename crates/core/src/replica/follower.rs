@@ -155,15 +155,20 @@ impl Follower {
             context.wake_now();
             return Ok(Some(config));
         }
+        self.upstream.feeds.receive_messages(context);
+        // A follower without a working ring stays silent, so that its leaves look for another upstream.
+        let is_serving = self.is_working(context) && self.source.has_status;
+        if is_serving {
+            self.upstream.feed_followers(context, &self.ring, &self.status.conditions, self.status.visit_count);
+        }
         self.upstream.apply_entries(context, &self.ring);
         self.upstream.poll_intake(context, &self.status.conditions);
         if self.is_source_current() {
             self.write_messages(context);
         }
         self.source.channel.poll_batches(context, context.get_batch_interval(FEED_BATCH_COST));
-        // A follower without a working ring stays silent, so that its leaves look for another upstream.
-        if self.is_working(context) && self.source.has_status {
-            self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
+        if is_serving {
+            self.upstream.serve_daemons(context, &self.status.conditions);
         }
         self.upstream.exchange.send_messages(context);
         self.ring.trim_log(self.upstream.replicated.applied_seq, true);

@@ -204,18 +204,19 @@ impl Member {
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
             return Some(decision);
         }
+        let conditions = self.circulation.get_conditions(context);
         if self.is_working(context) {
             let Upstream { streams, replicated, .. } = &mut self.upstream;
             streams.is_lease_lapsed = self.lease.has_lapsed(context, &replicated.sequencer, &self.ring);
+            self.upstream.feed_followers(context, &self.ring, &conditions, self.visit_count);
         }
         self.apply_entries(context);
         self.infer_commit(context);
-        let conditions = self.circulation.get_conditions(context);
         self.upstream.poll_intake(context, &conditions);
         self.forward_records(context);
         // A member without a working ring stays silent, so that its leaves look for another.
         if self.is_working(context) {
-            self.upstream.serve_daemons(context, &self.ring, &conditions, self.visit_count);
+            self.upstream.serve_daemons(context, &conditions);
         } else if self.visit_count >= self.min_working_visit_count {
             self.min_working_visit_count = self.visit_count + 2;
         }

@@ -90,7 +90,7 @@ impl ReplicatedState {
                 self.sequencer.prefetch_state(entry);
             }
             while self.entry_offset < entry.len()
-                && work_bytes + self.sequencer.effects.items.get_unshared_bytes() < budget_bytes
+                && work_bytes + self.sequencer.effects.items.estimate_work_bytes() < budget_bytes
             {
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
@@ -98,7 +98,7 @@ impl ReplicatedState {
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
             }
-            work_bytes += self.sequencer.effects.items.get_unshared_bytes();
+            work_bytes += self.sequencer.effects.items.estimate_work_bytes();
             context.counters.applied_item_count += self.sequencer.effects.items.count_items() as u64;
             visit_items(context, &self.sequencer, &self.sequencer.effects.items);
             self.store.push_items(self.sequencer.effects.items.take_items());

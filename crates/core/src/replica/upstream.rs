@@ -189,7 +189,6 @@ impl Upstream {
     /// Applies a bounded part of the committed log, and returns the changes that the caller may also have to act on.
     pub(super) fn apply_entries(&mut self, context: &mut Context, ring: &Ring) -> Vec<Change> {
         let now = context.now;
-        self.feeds.receive_messages(context);
         self.exchange.receive_messages(context, Some(&self.replicated.sequencer));
         self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, items| {
             self.exchange.handle_items(context, sequencer, items, &mut self.streams)
@@ -255,14 +254,16 @@ impl Upstream {
             }
             Change::ReplicasChanged => {
                 self.feeds.update_followers(context.now, sequencer, self.incarnation);
+                context.wake_now();
                 self.exchange.update_replicas(context, sequencer, sequencer.find_slot(self.incarnation));
             }
             _ => {}
         }
     }
 
-    /// Sends the entries, batches and heartbeats that are due. See [`FeedStatus::visit_count`].
-    pub(super) fn serve_daemons(
+    /// Sends the committed entries to the followers. It precedes [`Self::apply_entries`], so that no follower waits for
+    /// this replica's work on them. See [`FeedStatus::visit_count`].
+    pub(super) fn feed_followers(
         &mut self,
         context: &mut Context,
         ring: &Ring,
@@ -272,6 +273,10 @@ impl Upstream {
         let (lease_round, is_lease_lapsed) = (self.lease_rounds[0], self.streams.is_lease_lapsed);
         let status = FeedStatus { conditions: *conditions, visit_count, lease_round, is_lease_lapsed };
         self.feeds.send_messages(context, ring, self.replicated.applied_seq, &status);
+    }
+
+    /// Sends the batches and heartbeats that are due.
+    pub(super) fn serve_daemons(&mut self, context: &mut Context, conditions: &RingConditions) {
         // The other replicas have removed this one, so its items after that record have wrong positions.
         if self.replicated.sequencer.find_divergence(self.incarnation) != Some(Divergence::Reported) {
             self.streams.send_batches(context, self.get_apply_lag(context.now));

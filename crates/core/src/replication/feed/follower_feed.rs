@@ -47,6 +47,8 @@ pub(super) struct FollowerFeed {
     reported_at: Option<Time>,
     /// The age of the oldest entry that the follower had not applied, when that report arrived.
     reported_lag: Duration,
+    /// Until when a lag of many other daemons explains that of this follower.
+    many_lagging_until: Time,
     /// Entries that the follower has not reported as applied, each with the time at which this replica applied it. They
     /// are a status interval apart, and the follower's demotion bounds their number.
     checkpoints: VecDeque<(u64, Time)>,
@@ -73,6 +75,7 @@ impl FollowerFeed {
             report: FeedReport::default(),
             reported_at: None,
             reported_lag: Duration::ZERO,
+            many_lagging_until: now,
             checkpoints: VecDeque::new(),
             offset_checkpoint: None,
         }
@@ -101,12 +104,18 @@ impl FollowerFeed {
         Ok(())
     }
 
-    pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
+    pub fn send_messages(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        (applied_seq, verified_seq): (u64, u64),
+        status: &FeedStatus,
+    ) {
         if self.sent_epoch < ring.config.epoch {
             self.sent_epoch = ring.config.epoch;
             write_message(self.channel.sender.get_tail(), &DownMessage::Config(ring.config.clone()));
         }
-        while let Some(seq) = self.sent_seq.map(|seq| seq + 1).filter(|&seq| seq <= applied_seq)
+        while let Some(seq) = self.sent_seq.map(|seq| seq + 1).filter(|&seq| seq <= verified_seq)
             && let Some(output) = self.channel.sender.reserve_frame()
         {
             let Some(entry) = ring.log.get_entry(seq) else {
@@ -211,6 +220,10 @@ impl FollowerFeed {
             load.delays.remove_daemons(&self.measure_load(context, conditions).delays);
             load.are_many_lagging()
         });
+        // The load omits the followers whose reports are late, and a new epoch has none at first.
+        if are_many_lagging {
+            self.many_lagging_until = context.now + context.get_duration(Timeouts::CLUSTER_LAG_LIFETIME);
+        }
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
         // A report answers a status, which a stalled feed does not deliver.
@@ -227,7 +240,7 @@ impl FollowerFeed {
             }
             _ if self.is_entry_missing
                 || report_age > max_lag
-                || (self.get_lag(context) > max_lag && !are_many_lagging) =>
+                || (self.get_lag(context) > max_lag && context.now >= self.many_lagging_until) =>
             {
                 StateChange::Demote(DemotionReason::Lagging)
             }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::format::checked_frame::read_checked_frame;
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::messages::change_requests::ChangeRequests;
 use crate::format::messages::load::Load;
@@ -108,6 +109,8 @@ pub(crate) struct Feeds {
     is_relay: bool,
     /// Those of all present followers.
     feed_numbers: Vec<u64>,
+    /// The entries up to this one are committed, and have had the right checksum.
+    verified_seq: u64,
 }
 
 impl Feeds {
@@ -156,9 +159,22 @@ impl Feeds {
         feed.map_or(Ok(()), |feed| feed.records.add_shortcut(run))
     }
 
-    /// Sends the entries up to `applied_seq`, and `status`.
+    /// Sends the committed entries, and `status`. A corrupt entry stops this replica, and must not stop its followers too.
     pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
-        self.feeds.iter_mut().for_each(|feed| feed.send_messages(context, ring, applied_seq, status));
+        if self.feeds.is_empty() {
+            return;
+        }
+        self.verified_seq = self.verified_seq.max(applied_seq);
+        while self.verified_seq < ring.get_deliverable_seq()
+            && ring.log.get_entry(self.verified_seq + 1).is_some_and(|entry| read_checked_frame(entry).is_ok())
+        {
+            self.verified_seq += 1;
+        }
+        let seqs = (applied_seq, self.verified_seq);
+        self.feeds.iter_mut().for_each(|feed| feed.send_messages(context, ring, seqs, status));
+        if self.verified_seq > applied_seq {
+            context.output.flush_datagrams();
+        }
     }
 
     /// Whether a control record cannot wait for the next periodic one.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::Event;
-use ordercast_sim::{ConnectionIndex, Filter, Impairment, LinkRule, Simulation};
+use ordercast_core::status::{DemotionReason, Event, Role};
+use ordercast_sim::{ConnectionIndex, Fault, Filter, Impairment, LinkRule, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use super::setup::{GROUP, LINK, ReplicaCluster, assert_stable_roles, build_replica_parameters, list_waits};
+use super::setup::{
+    GROUP, LINK, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters, list_waits,
+};
 use crate::support::{MILLISECOND, SECOND};
 
 const MESSAGE_BYTES: usize = 4000;
@@ -116,4 +118,22 @@ fn pushes_that_are_queued_on_a_live_link_are_not_fetched() {
     let sender = cluster.sender;
     let max_wait = list_waits(&cluster.finish_run(), sender, recipient).into_iter().max();
     assert!(max_wait > Some(100 * MILLISECOND), "the pushes were not queued: max_wait = {max_wait:?}");
+}
+
+/// Bug 2240. The delay of the feeds rises in steps that are too small for a silence.
+#[test]
+fn lag_of_all_followers_demotes_none_after_a_late_report_or_a_reformation() {
+    let mut cluster = ReplicaCluster::start_default();
+    cluster.simulation.start_workload(WorkloadParameters { safe_probability: 0.0, ..WorkloadParameters::new(24) });
+    for _ in 0..13 {
+        cluster.impair_links(LinkRule::impair_all(Filter::Kind("FeedDown"), build_delay(50 * MILLISECOND)));
+        cluster.run_for(200 * MILLISECOND);
+    }
+    cluster.run_for(SECOND);
+    let followers = cluster.followers.clone();
+    assert_eq!(cluster.simulation.cluster.list_hosts_with_role(Role::Replica), followers);
+    cluster.inject_fault(Fault::PowerLoss(vec![cluster.ring[2]]));
+    cluster.run_for(400 * MILLISECOND);
+    let is_lagging = |event: &Event| matches!(event, Event::Demotion { reason: DemotionReason::Lagging, .. });
+    assert_eq!(cluster.finish_run().count_events(is_lagging), 0);
 }
