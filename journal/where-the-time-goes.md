@@ -59,3 +59,14 @@ About 0.4 cores of a replica's host are in none of these rows, and were not attr
 ## A follower's host
 
 **Question.** Which code uses a follower's 0.48 cores, what uses the 0.4 cores that no row has, and do the daemon's priority or CPU affinity shorten its waits for a core? One machine has neither the tunnel nor two cores for each daemon. 64 hosts with 40 replicas give a follower about the same batches and bytes.
+
+At 70,000 sends/s, `perf` put half of the daemon's time in the kernel. No function of ours had more than 0.015 cores. The host's virtual network device uses another 0.12 cores in kernel threads.
+
+| Setting | Agreed p50 / p99 | Safe | The daemon's wait for a core, s/s |
+| --- | --- | --- | --- |
+| Default, three runs | 30 / 110, 37 / 257, 22 / 62 | 84 / 340, 134 / 827, 65 / 152 | 0.21 to 0.24 |
+| The daemon on one CPU, and its clients on the other | 26 / 133 | 83 / 350 | 0.25 |
+| Default, alternated with the next row | 29 / 87, 37 / 150, 27 / 79 | 88 / 279, 107 / 303, 77 / 274 | 0.22 to 0.24 |
+| Every daemon at nice -15 | 23 / 67, 23 / 97, 22 / 66 | 69 / 210, 61 / 168, 64 / 183 | 0.21 to 0.23 |
+
+**Wrong guess.** Neither setting shortens the waits for a core. The higher priority won all three pairs, but those runs also had half the steal time, and the latency of all runs follows their steal time: from 62 ms at 0.07 cores to 257 at 0.22.
