@@ -13,21 +13,41 @@ use crate::output::{write_output, write_table};
 pub const UNLABELED_DESCRIPTION: &str =
     "inferred from the order of the addresses; only failure_domain labels are exact";
 
+/// The values in which daemons with one file differ. Each overrides the file's top-level key.
+#[derive(clap::Args)]
+struct IdentityArgs {
+    /// The daemon's entry in `hosts`, or a non-voter's name [default: the entry with an address of this machine]
+    #[arg(long, env = "ORDERCAST_DAEMON_NAME")]
+    name: Option<String>,
+    /// The address of a non-voter
+    #[arg(long, env = "ORDERCAST_DAEMON_ADDRESS")]
+    address: Option<String>,
+    /// The daemon's rack or zone, unless its entry in `hosts` has one
+    #[arg(long, env = "ORDERCAST_FAILURE_DOMAIN", value_name = "LABEL")]
+    failure_domain: Option<String>,
+}
+
+impl IdentityArgs {
+    fn build_source(self, path: Option<PathBuf>, socket_path: Option<PathBuf>) -> ConfigSource {
+        let Self { name, address, failure_domain } = self;
+        ConfigSource { path, name, address, failure_domain, socket_path }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct DaemonArgs {
     /// The configuration file [default: a one-daemon cluster on loopback]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// This daemon's entry in `hosts` [default: the entry with an address of this machine]
-    #[arg(long)]
-    name: Option<String>,
+    #[command(flatten)]
+    identity: IdentityArgs,
     /// The client socket, instead of the file's `socket_path`
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
 }
 
 pub fn run_daemon(args: DaemonArgs) -> anyhow::Result<()> {
-    let source = ConfigSource { path: args.config, name: args.name, socket_path: args.socket };
+    let source = args.identity.build_source(args.config, args.socket);
     ordercast_daemon::run_daemon(source, release_free_memory)
 }
 
@@ -39,14 +59,13 @@ pub struct CheckConfigArgs {
     /// The configuration file, named as for `ordercast daemon`
     #[arg(long, value_name = "FILE", conflicts_with = "file")]
     config: Option<PathBuf>,
-    /// Check the file as this entry of `hosts` would read it
-    #[arg(long)]
-    name: Option<String>,
+    #[command(flatten)]
+    identity: IdentityArgs,
 }
 
 pub fn run_check_config(args: CheckConfigArgs) -> anyhow::Result<()> {
     let path = args.config.unwrap_or(args.file);
-    let source = ConfigSource { name: args.name, ..ConfigSource::from_path(&path) };
+    let source = args.identity.build_source(Some(path.clone()), None);
     let (config, identification_error) = source.check_config()?;
     let host_count = config.node.hosts.len();
     let identity = match identification_error {

@@ -72,6 +72,7 @@ mod tests {
             path: Some(path.clone()),
             name: Some(names[index].clone()),
             socket_path: Some(directory.path().join(format!("{index}.sock"))),
+            ..ConfigSource::default()
         };
         let daemons = (0..running_count).map(|index| start_daemon(build_source(index)).unwrap()).collect();
         let mut config = build_source(2).load_config().unwrap();

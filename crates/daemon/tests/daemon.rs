@@ -76,6 +76,7 @@ impl Cluster {
             path: Some(self.directory.path().join("ordercast.toml")),
             name: Some(format!("d{index}")),
             socket_path: Some(self.directory.path().join(format!("d{index}.sock"))),
+            ..ConfigSource::default()
         })
     }
 

@@ -66,6 +66,7 @@ fn daemon_outside_the_ring_repeatedly_releases_memory_on_the_event_loop_thread()
         path: Some(path.clone()),
         name: Some(name.to_owned()),
         socket_path: Some(directory.path().join(format!("{name}.sock"))),
+        ..ConfigSource::default()
     });
     let [own_address, peer_address] = [&own_socket, &peer_socket].map(|socket| socket.local_addr().unwrap());
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use ordercast_core::status::{DemotionReason, Event};
-use ordercast_sim::{Report, TraceLevel, run_operations, run_ring_loss, run_seed};
+use ordercast_sim::{Report, TraceLevel, run_eligible_non_voters, run_operations, run_ring_loss, run_seed};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -29,6 +29,9 @@ struct Arguments {
     /// Runs losses of the ring under safe messages instead.
     #[arg(long, conflicts_with = "operations")]
     ring_loss: bool,
+    /// Runs faults and operations with followers that are non-voters instead.
+    #[arg(long, conflicts_with_all = ["operations", "ring_loss"])]
+    non_voters: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -79,6 +82,8 @@ fn main() -> ExitCode {
         run_operations
     } else if arguments.ring_loss {
         run_ring_loss
+    } else if arguments.non_voters {
+        run_eligible_non_voters
     } else {
         run_seed
     };

@@ -56,7 +56,7 @@ pub use network::{
 };
 pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};
-pub use random_run::{run_seed, run_seed_with_bulk_clients};
+pub use random_run::{run_eligible_non_voters, run_seed, run_seed_with_bulk_clients};
 pub use ring_loss::run_ring_loss;
 pub use simulation::{Report, Simulation};
 pub use snapshot::Snapshot;

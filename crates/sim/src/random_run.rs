@@ -7,6 +7,7 @@ use ordercast_core::{Settings, Tuning};
 
 use crate::founding_faults::run_founding_faults;
 use crate::host_speeds::has_random_speeds;
+use crate::operations::run_procedures;
 use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
@@ -64,6 +65,31 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     if draw_chance(rng, 0.4) {
         return run_reformations(rng, parameters, bulk_client_count);
     }
+    run_general_faults(rng, parameters, bulk_client_count)
+}
+
+/// Like [`run_seed`], but most daemons are non-voters that can be followers. Every third seed runs operations.
+pub fn run_eligible_non_voters(seed: u64, trace_level: TraceLevel) -> Report {
+    let _hint = ReplayHint { seed, options: " --non-voters" };
+    let rng = &mut Rng::with_seed(seed);
+    if seed.is_multiple_of(3) {
+        return run_procedures(seed, trace_level, true);
+    }
+    let mut parameters = std::iter::repeat_with(|| draw_parameters(rng))
+        .find(|parameters| parameters.host_count <= 9)
+        .map(|parameters| Parameters { seed, trace_level, has_random_speeds: has_random_speeds(seed), ..parameters })
+        .expect("the iterator is infinite");
+    parameters.tuning.is_replica_eligible = true;
+    if seed % 3 == 1 {
+        return run_replica_faults(rng, parameters);
+    }
+    parameters.configured_host_count = parameters.host_count;
+    parameters.host_count += rng.usize(1..=12);
+    parameters.tuning.replica_count = Some(rng.usize(parameters.configured_host_count + 1..=parameters.host_count));
+    run_general_faults(rng, parameters, 0)
+}
+
+fn run_general_faults(rng: &mut Rng, parameters: Parameters, bulk_client_count: usize) -> Report {
     let workload = draw_workload(rng, &parameters, bulk_client_count);
     let mut schedule = FaultSchedule::new(&parameters, rng.fork());
     let mut simulation = Simulation::new(parameters);

@@ -26,7 +26,8 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
     let (ring_size, commit_copies) = draw_element(rng, &[(3, 2), (3, 2), (3, 3), (3, 3), (5, 3), (5, 4), (2, 2)]);
     let (suspicion_timeout, follower_count) = (parameters.settings.suspicion_timeout, rng.usize(1..=16));
     parameters.host_count = ring_size + follower_count + rng.usize(4..=12);
-    parameters.configured_host_count = parameters.host_count;
+    parameters.configured_host_count =
+        if parameters.tuning.is_replica_eligible { ring_size } else { parameters.host_count };
     let removal_timeout = suspicion_timeout * rng.u32(25..=40);
     parameters.settings = Settings { ring_size, commit_copies, removal_timeout, ..parameters.settings };
     parameters.tuning = Tuning {
@@ -165,7 +166,8 @@ fn run_holder_loss(
     hosts.retain(|host| ![sender_host, recipient_host].contains(host));
     exempt_hosts.extend(&hosts);
     let earlier_removal_count = simulation.cluster.payload_losses.removals.len();
-    let kind = rng.u8(..3);
+    // A non-voter cannot be retired.
+    let kind = rng.u8(..if simulation.cluster.parameters.tuning.is_replica_eligible { 2 } else { 3 });
     match kind {
         0 => _ = simulation.cluster.inject_fault(Fault::Stop(hosts.clone())),
         1 => _ = simulation.cluster.inject_fault(Fault::PowerLoss(hosts.clone())),

@@ -11,7 +11,7 @@ use ordercast::Connection;
 use tempfile::TempDir;
 
 use crate::support::{
-    EXECUTABLE, Process, RoutedCluster, TIMEOUT, TestCluster, build_command, wait_for_value, wait_until,
+    EXECUTABLE, Process, RoutedCluster, TIMEOUT, TestCluster, build_command, run_command, wait_for_value, wait_until,
 };
 
 const RETRY_MESSAGE: &str = "retrying for up to";
@@ -97,4 +97,52 @@ fn readiness_reaches_an_abstract_socket() {
     let mut buffer = [0; 64];
     let byte_count = socket.recv(&mut buffer).unwrap();
     assert_eq!(&buffer[..byte_count], b"READY=1\n");
+}
+
+/// The removal timeout exceeds `TIMEOUT`, so only the proof of the first process's end can admit the second.
+#[test]
+fn non_voter_takes_its_identity_from_flags_or_the_environment_and_returns_at_another_address() {
+    let cluster = TestCluster::start(3, &["ring_size=3", "replica_count=4", "removal_timeout_ms=600000"]);
+    let mut config = cluster.read_config(0);
+    (config.name, config.replica_eligible) = (Some("shared".to_owned()), true);
+    let config_path = cluster.write_config(&config);
+    let get_address = |last_octet: u8| format!("127.0.78.{last_octet}:{}", cluster.get_address(0).port());
+    let get_socket_path = |name: &str| cluster.directory.path().join(name);
+    let build_daemon_command = |socket_name| {
+        let mut command = build_command(&["daemon", "--config"]);
+        command.arg(&config_path).arg("--socket").arg(get_socket_path(socket_name));
+        command
+    };
+    let start_daemon = |socket_name, last_octet| {
+        let arguments = ["--name", "worker", "--address", &get_address(last_octet), "--failure-domain", "zone-b"];
+        Process::start(build_daemon_command(socket_name).args(arguments))
+    };
+    let wait_for_follower = |last_octet, failure_domain: &str| {
+        wait_until("the role of a follower", || {
+            let mut command = build_command(&["status", "--json", "--socket"]);
+            let output = command.arg(get_socket_path("worker.sock")).output().unwrap();
+            serde_json::from_slice::<serde_json::Value>(&output.stdout).is_ok_and(|status| {
+                ["name", "role", "address", "failure_domain"].map(|key| status[key].as_str())
+                    == ["worker", "replica", &get_address(last_octet), failure_domain].map(Some)
+            })
+        });
+    };
+    let variables = [
+        ("ORDERCAST_DAEMON_NAME", "worker"),
+        ("ORDERCAST_DAEMON_ADDRESS", &get_address(1)),
+        ("ORDERCAST_FAILURE_DOMAIN", "zone-a"),
+    ];
+    let first = Process::start(build_daemon_command("worker.sock").envs(variables));
+    wait_for_follower(1, "zone-a");
+    run_command(build_command(&["reload", "--socket"]).arg(get_socket_path("worker.sock")), b"").expect_success();
+    wait_for_follower(1, "zone-a");
+    cluster.run_command(0, &["wait", "--daemons", "4"], b"");
+
+    first.send_signal(Signal::SIGSTOP);
+    fs::copy(get_socket_path("worker.sock.process"), get_socket_path("clone.sock.process")).unwrap();
+    start_daemon("clone.sock", 2).wait_for_stderr("name_in_use");
+
+    drop(first);
+    let _second = start_daemon("worker.sock", 3);
+    wait_for_follower(3, "zone-b");
 }

@@ -70,7 +70,7 @@ impl StopCoordinator {
         sequencer: &Sequencer,
         transfer_progress_at: Option<Time>,
     ) -> Option<ControlRecord> {
-        if sequencer.stops.is_empty() {
+        if sequencer.stops.is_empty() && !sequencer.needs_successor() {
             *self = Self::default();
             return None;
         }
@@ -132,7 +132,7 @@ impl StopCoordinator {
         transfer_progress_at: Option<Time>,
     ) -> bool {
         // A daemon that counts for quorum during its catch-up can take over after that. It ceases to count if it stalls.
-        let is_catching_up = sequencer.waiting_daemons.iterate_slots().any(|slot| sequencer.can_have_role(slot, true));
+        let is_catching_up = sequencer.waiting_daemons.iterate_slots().any(|slot| sequencer.can_join_ring(slot, true));
         let previous_time = self.successor_progress_at.filter(|_| !is_catching_up).unwrap_or(context.now);
         self.successor_progress_at =
             transfer_progress_at.max(Some(previous_time)).filter(|_| sequencer.needs_successor());

@@ -61,6 +61,8 @@ pub struct Tuning {
     pub max_lease: Duration,
     /// Whether this daemon stays a leaf, unless it founds a generation and no other can replace it.
     pub is_leaf_only: bool,
+    /// Whether this daemon may be a follower although `hosts` does not list it.
+    pub is_replica_eligible: bool,
     /// Whether the daemon's file has `access`. A generation can require that.
     pub has_access_rules: bool,
     /// Payload bytes that the UDP socket can queue. The ring's window adapts to the smallest value among its members.
@@ -79,6 +81,9 @@ pub struct Tuning {
     /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
     /// it, the daemon counts for quorum only once a majority of the hosts has consumed its admission.
     pub inherited_presence: Option<Presence>,
+    /// The [`Node::get_process_id`](crate::Node::get_process_id) of an earlier process that has provably ended. This process
+    /// then replaces that one at any address, without waiting for its removal.
+    pub ended_process_id: Option<u64>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
 }
@@ -93,6 +98,7 @@ impl Default for Tuning {
             replica_count: None,
             max_lease: Duration::from_secs(5),
             is_leaf_only: false,
+            is_replica_eligible: false,
             has_access_rules: false,
             receive_buffer_bytes: 4 << 20,
             stream_batch_spacing: Duration::from_micros(20),
@@ -101,6 +107,7 @@ impl Default for Tuning {
             previous_suspicion_timeout: Duration::ZERO,
             inherited_lease_end: Time(0),
             inherited_presence: None,
+            ended_process_id: None,
             supported_versions: SUPPORTED_VERSIONS,
         }
     }

@@ -13,7 +13,19 @@ pub(crate) struct Readiness {
     pub has_other_proposal: bool,
     /// Whether a payload may depend on a daemon that the host list lacks, which need not be a replica any longer.
     pub has_retired_holder: bool,
+    /// Whether such a daemon is a follower, without being `replica_eligible`.
+    pub has_retired_follower: bool,
     pub access_requirement: AccessRequirement,
+    pub eligible_non_voters: EligibleNonVoters,
+}
+
+/// The non-voters that are `replica_eligible`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EligibleNonVoters {
+    pub active_count: usize,
+    /// Their distinct IP addresses, without those of listed daemons.
+    pub host_count: usize,
+    pub has_follower: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

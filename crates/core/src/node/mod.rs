@@ -145,6 +145,11 @@ impl Node {
         });
     }
 
+    /// Returns the [`Tuning::ended_process_id`](crate::Tuning::ended_process_id) of this daemon's next process.
+    pub fn get_process_id(&self) -> u64 {
+        self.lifecycle.admission.applicant.process_id
+    }
+
     /// Returns the [`Tuning::inherited_presence`](crate::Tuning::inherited_presence) of this daemon's next process. A caller
     /// that stores the value must replace it after each [`Node::poll_output`] that changes it, before any further input.
     #[inline]
@@ -579,7 +584,10 @@ impl Node {
         let readiness = delivery.map(|delivery| delivery.readiness).unwrap_or_default();
         let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
         let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
-        let replica_names = members.iter().chain(followers).map(|(name, _)| name);
+        let non_voters = readiness.eligible_non_voters;
+        // The item of the followers does not tell which of the unlisted ones are `replica_eligible`.
+        let unlisted_followers = if readiness.has_retired_follower { followers } else { &[] };
+        let replica_names = members.iter().chain(unlisted_followers).map(|(name, _)| name);
         let inherited_label = delivery.and_then(|delivery| delivery.inherited_failure_domain.as_ref());
         Status {
             name: self.config.name.clone(),
@@ -600,7 +608,8 @@ impl Node {
             is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(eligible_count).max(1),
             is_ring_uneven: readiness.is_ring_uneven,
             replica_count: roles.len(),
-            target_replica_count: compute_replica_count(&self.config).min(eligible_count),
+            target_replica_count: compute_replica_count(&self.config, non_voters)
+                .min(eligible_count + non_voters.active_count),
             active_daemon_count,
             active_non_voter_count: active_daemon_count - active_host_count,
             configured_daemon_count: host_count,

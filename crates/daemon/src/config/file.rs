@@ -40,6 +40,9 @@ pub struct ConfigFile {
     pub replica_count: Option<usize>,
     /// Whether this daemon never becomes a replica or a ring member.
     pub leaf_only: bool,
+    /// Whether this daemon may be a follower if it is a non-voter.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub replica_eligible: bool,
     pub suspicion_timeout_ms: u64,
     /// The value of `suspicion_timeout_ms` before a decrease.
     pub previous_suspicion_timeout_ms: Option<u64>,
@@ -79,6 +82,7 @@ impl Default for ConfigFile {
             commit_copies: None,
             replica_count: None,
             leaf_only: false,
+            replica_eligible: false,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
             max_lease_ms: Tuning::default().max_lease.as_millis() as u64,

@@ -56,6 +56,10 @@ pub struct ConfigSource {
     pub path: Option<PathBuf>,
     /// Overrides the file's `name`.
     pub name: Option<String>,
+    /// Overrides the file's top-level `address`.
+    pub address: Option<String>,
+    /// Overrides the file's top-level `failure_domain`.
+    pub failure_domain: Option<String>,
     /// Overrides the file's `socket_path`.
     pub socket_path: Option<PathBuf>,
 }
@@ -227,6 +231,8 @@ impl ConfigSource {
         lookup_timeout: Duration,
     ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
+        file.address = self.address.clone().or(file.address);
+        file.failure_domain = self.failure_domain.clone().or(file.failure_domain);
         check_ranges(&file)?;
         let hosts::ResolvedHosts {
             identity,
@@ -400,6 +406,7 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         replica_count: file.replica_count,
         max_lease: Duration::from_millis(file.max_lease_ms),
         is_leaf_only: file.leaf_only,
+        is_replica_eligible: file.replica_eligible,
         has_access_rules: file.access.is_some(),
         previous_suspicion_timeout: Duration::from_millis(file.previous_suspicion_timeout_ms.unwrap_or(0)),
         supported_versions: get_supported_versions(),

@@ -13,6 +13,7 @@ mod maintenance;
 mod operations;
 mod output;
 mod presence_file;
+mod process_file;
 mod restore;
 mod scheduling;
 mod token_file;
@@ -48,6 +49,7 @@ use crate::network::{Network, Readable};
 use crate::reload_signal::ReloadSignal;
 use crate::resolver::Resolver;
 use crate::survey::{CHUNK_MARKER, Surveys};
+use process_file::ProcessFile;
 
 /// One iteration stops reading after this many reads, or once it has handled this many bytes.
 const MAX_READ_COUNT: usize = 8;
@@ -75,6 +77,7 @@ pub struct EventLoop {
     restore_guard: RestoreGuard,
     lease_file: LeaseFile,
     presence_file: PresenceFile,
+    _process_file: Option<ProcessFile>,
     token_file: TokenFile,
     role: Role,
     node_deadline: Time,
@@ -134,7 +137,10 @@ impl EventLoop {
         let (presence_file, presence) = PresenceFile::open(config)?;
         node_config.tuning.inherited_presence = presence;
         let token_file = TokenFile::open(&config.socket_path);
-        let mut node = Node::new(node_config.clone(), draw_unique_value(), now);
+        let process_id = draw_unique_value();
+        let process_file = ProcessFile::open(config, process_id);
+        node_config.tuning.ended_process_id = process_file.as_ref().and_then(|file| file.ended_process_id);
+        let mut node = Node::new(node_config.clone(), process_id, now);
         node.inherit_token(token_file.token);
         Ok(Self {
             network,
@@ -147,6 +153,7 @@ impl EventLoop {
             restore_guard: RestoreGuard::new(now),
             lease_file,
             presence_file,
+            _process_file: process_file,
             token_file,
             role: Role::Leaf,
             node_deadline: now,

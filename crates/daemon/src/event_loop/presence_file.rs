@@ -17,7 +17,7 @@ use ordercast_core::Presence;
 use super::lease_file::{is_absent, replace_file};
 use crate::config::{ClusterKey, Config};
 
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+pub(super) const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// The file is in the first one that is writable. The service's own outlasts `RemoveIPC`, and a container's restart.
 const DIRECTORIES: [&str; 2] = ["/run/ordercast", "/dev/shm"];
 const FILE_NAME_PREFIX: &str = "ordercast-generation-";

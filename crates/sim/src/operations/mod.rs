@@ -55,7 +55,11 @@ struct Operator {
 /// If the run violates a guarantee, or a node panics.
 pub fn run_operations(seed: u64, trace_level: TraceLevel) -> Report {
     let _hint = ReplayHint { seed, options: " --operations" };
-    let mut operator = Operator::start_cluster(seed, trace_level);
+    run_procedures(seed, trace_level, false)
+}
+
+pub(crate) fn run_procedures(seed: u64, trace_level: TraceLevel, has_eligible_non_voters: bool) -> Report {
+    let mut operator = Operator::start_cluster(seed, trace_level, has_eligible_non_voters);
     for _ in 0..operator.rng.usize(1..=3) {
         match draw_weighted(&mut operator.rng, &PROCEDURE_WEIGHTS) {
             Procedure::RollingRestart => operator.restart_hosts_in_turn(),
@@ -70,10 +74,15 @@ pub fn run_operations(seed: u64, trace_level: TraceLevel) -> Report {
 }
 
 impl Operator {
-    fn start_cluster(seed: u64, trace_level: TraceLevel) -> Self {
+    fn start_cluster(seed: u64, trace_level: TraceLevel, has_eligible_non_voters: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let parameters =
+        let mut parameters =
             Parameters { trace_level, has_random_speeds: has_random_speeds(seed), ..draw_parameters(&mut rng) };
+        if has_eligible_non_voters {
+            parameters.host_count += rng.usize(1..=8);
+            parameters.tuning.is_replica_eligible = true;
+            parameters.tuning.replica_count = Some(parameters.host_count - rng.usize(..=1));
+        }
         let Parameters { host_count, configured_host_count, .. } = parameters;
         let workload = WorkloadParameters {
             mean_interval: parameters.settings.suspicion_timeout / draw_element(&mut rng, &[1, 4, 4, 30]),

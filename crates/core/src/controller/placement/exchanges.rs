@@ -111,8 +111,7 @@ impl Exchanges {
         self.follower_gain.begin_step(now, sequencer);
         let is_candidate = |&slot: &Slot| {
             let daemon = sequencer.get_daemon(slot);
-            sequencer.is_voter(slot)
-                && sequencer.is_eligible(slot)
+            sequencer.can_become_replica(slot)
                 && is_available(slot)
                 && demotions.can_promote(context, slot, daemon)
                 && demotions.get_failed_check_time(now, daemon.identity.incarnation).is_none()
@@ -136,6 +135,7 @@ impl Exchanges {
         for index in 0..members.len() {
             let is_successor = |&slot: &Slot| {
                 sequencer.replicas.followers.contains(slot)
+                    && sequencer.can_join_ring(slot, false)
                     && self.member_gain.is_reached(scores, members[index], slot)
                     && members.iter().all(|&member| get_host(sequencer, member) != get_host(sequencer, slot))
                     && preserves_spread(sequencer, &members, index, slot)

@@ -7,6 +7,7 @@ use super::scores::Scores;
 use crate::Config;
 use crate::base::daemon_set::Slot;
 use crate::base::failure_domains::count_by_domain;
+use crate::format::readiness::EligibleNonVoters;
 use crate::sequencer::{Daemon, Sequencer};
 use crate::transport::context::Context;
 
@@ -22,21 +23,24 @@ const MAX_LEARNER_COUNT: usize = 16;
 const MIN_DOMAIN_IMBALANCE: usize = 3;
 
 /// An unresolved name counts as a host of its own, so that a DNS fault on the sequencer demotes no follower.
-fn count_hosts(config: &Config) -> usize {
-    HashSet::<_>::from_iter(config.hosts.iter().map(|host| host.address.map(|address| address.ip()).ok_or(&host.name)))
-        .len()
+fn count_hosts(config: &Config, non_voters: EligibleNonVoters) -> usize {
+    let listed_hosts = config.hosts.iter().map(|host| host.address.map(|address| address.ip()).ok_or(&host.name));
+    HashSet::<_>::from_iter(listed_hosts).len() + non_voters.host_count
 }
 
 /// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is at most one
 /// for each host, because daemons on one host share its link.
-pub(crate) fn compute_replica_count(config: &Config) -> usize {
-    compute_count_for_hosts(config, || count_hosts(config))
+pub(crate) fn compute_replica_count(config: &Config, non_voters: EligibleNonVoters) -> usize {
+    compute_count_with_extra_hosts(config, non_voters, 0)
 }
 
-fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usize) -> usize {
+fn compute_count_with_extra_hosts(config: &Config, non_voters: EligibleNonVoters, extra_host_count: usize) -> usize {
     let ring_size = config.settings.ring_size;
-    let get_automatic_count = || match get_host_count() {
-        host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
+    let threshold = MIN_HOST_COUNT.max(ring_size.saturating_mul(2));
+    // A restarting non-voter does not count. Without hysteresis, each restart at the threshold would demote every follower.
+    let min_host_count = if non_voters.has_follower { threshold - threshold / 4 } else { threshold };
+    let get_automatic_count = || match count_hosts(config, non_voters) + extra_host_count {
+        host_count if host_count < min_host_count => ring_size,
         host_count => {
             let (min_count, max_count) = AUTOMATIC_REPLICA_COUNTS;
             (host_count / HOSTS_PER_REPLICA).clamp(min_count, max_count).min(host_count)
@@ -48,7 +52,8 @@ fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usi
 /// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
 /// Ineligible replicas count as gone: copying their payloads makes the remaining ones late.
 pub(super) fn count_spare_replicas(config: &Config, sequencer: &Sequencer) -> usize {
-    let replica_count = compute_replica_count(config).min(sequencer.voter_count);
+    let non_voters = sequencer.get_eligible_non_voters();
+    let replica_count = compute_replica_count(config, non_voters).min(sequencer.voter_count + non_voters.active_count);
     sequencer.replicas.holders.iterate_slots().count().saturating_sub(replica_count - replica_count.div_ceil(6))
 }
 
@@ -61,8 +66,9 @@ pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer, s
     followers.retain(|&slot| sequencer.is_eligible(slot));
     let replicas = Vec::from_iter(sequencer.replicas.all.iterate_slots().filter(|&slot| sequencer.is_eligible(slot)));
     // An unresolved name can be a further host.
-    let get_host_count = || count_hosts(config) + config.hosts.iter().filter(|host| host.address.is_none()).count();
-    let surplus_count = replicas.len().saturating_sub(compute_count_for_hosts(config, get_host_count));
+    let unresolved_count = config.hosts.iter().filter(|host| host.address.is_none()).count();
+    let replica_count = compute_count_with_extra_hosts(config, sequencer.get_eligible_non_voters(), unresolved_count);
+    let surplus_count = replicas.len().saturating_sub(replica_count);
     if surplus_count == 0 {
         return Vec::new();
     }
@@ -118,7 +124,8 @@ pub(super) fn select_followers(
     (scores, demotions): (&Scores, &Demotions),
     is_lagging: impl Fn(Slot) -> bool,
 ) -> Vec<Slot> {
-    let replica_count = compute_replica_count(context.config);
+    let non_voters = sequencer.get_eligible_non_voters();
+    let replica_count = compute_replica_count(context.config, non_voters);
     let present_count = sequencer.replicas.all.count_slots() as usize;
     // An ineligible holder leaves only after the promotion of its successor.
     let is_leaving = |&slot: &Slot| !sequencer.is_eligible(slot) && sequencer.get_handover_progress(slot).is_some();
@@ -136,7 +143,7 @@ pub(super) fn select_followers(
         return Vec::new();
     }
     // Unless `replica_count` demands it, a second replica on a host would only add to the load on its link.
-    let is_one_per_host = replica_count <= count_hosts(context.config);
+    let is_one_per_host = replica_count <= count_hosts(context.config, non_voters);
     let slow_hosts = demotions.list_slow_hosts(context, sequencer);
     let is_in_backoff = |&(slot, daemon): &(Slot, &Daemon)| {
         !demotions.can_promote(context, slot, daemon)

@@ -480,6 +480,7 @@ impl Planner {
         let (now, accepts_leaf_only) = (context.now, sequencer.needs_successor());
         let is_waiting = |(slot, daemon): (Slot, &Daemon)| {
             sequencer.is_promotable_leaf(slot)
+                && (self.is_adding_followers || daemon.is_configured)
                 && self.demotions.can_promote(context, slot, daemon)
                 && self.transfers.iter().all(|transfer| transfer.slot != slot)
                 && self.distant_learners.iter().all(|&incarnation| sequencer.find_slot(incarnation) != Some(slot))
@@ -488,9 +489,11 @@ impl Planner {
             && sequencer.iterate_daemons().any(is_waiting);
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
-            if !sequencer.can_have_role(slot, accepts_leaf_only)
-                || (self.is_adding_followers && !sequencer.is_promotable_leaf(slot))
-            {
+            let can_have_role = match self.is_adding_followers {
+                true => sequencer.is_promotable_leaf(slot),
+                false => sequencer.can_join_ring(slot, accepts_leaf_only),
+            };
+            if !can_have_role {
                 return false;
             }
             let gives_way = is_blocking && transfer.is_too_distant(context, max_lag);
@@ -543,7 +546,7 @@ impl Planner {
             // A small gain does not justify the promotion of a daemon that has failed.
             let is_reliable = state == SpreadState::Uneven || daemon.failure_count == 0;
             let is_available =
-                sequencer.is_eligible(slot) && !sequencer.is_ring_member(slot) && !members.contains(&slot);
+                sequencer.can_join_ring(slot, false) && !sequencer.is_ring_member(slot) && !members.contains(&slot);
             let has_failed_check =
                 self.demotions.get_failed_check_time(context.now, daemon.identity.incarnation).is_some();
             is_reliable && is_available && !has_failed_check && self.demotions.can_promote(context, slot, daemon)
@@ -596,7 +599,7 @@ impl Planner {
         // The generation would otherwise end, and a `leaf_only` daemon would found the next one.
         let accepts_leaf_only = chosen.is_empty() && sequencer.needs_successor();
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
-            .filter(|&(slot, _)| sequencer.is_voter(slot) && sequencer.can_have_role(slot, accepts_leaf_only))
+            .filter(|&(slot, _)| sequencer.is_voter(slot) && sequencer.can_join_ring(slot, accepts_leaf_only))
             .filter(|&(slot, daemon)| !sequencer.is_ring_member(slot) && !chosen.contains(&get_peer(daemon)))
             .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
             .collect();

@@ -16,7 +16,7 @@ impl Retirements {
     /// Lists the retired replicas whose payloads are copied, or whose copying has not advanced for `removal_timeout`.
     pub fn list_due_slots(&mut self, context: &Context, sequencer: &Sequencer) -> Vec<Slot> {
         let mut slots = Vec::from_iter(sequencer.replicas.all.iterate_slots());
-        slots.retain(|&slot| !sequencer.get_daemon(slot).is_configured);
+        slots.retain(|&slot| sequencer.get_daemon(slot).is_retired());
         let progress = slots.iter().find_map(|&slot| sequencer.get_handover_progress(slot));
         self.progress.take_if(|(previous, _)| Some(*previous) != progress);
         self.progress = self.progress.or(progress.map(|progress| (progress, context.now)));

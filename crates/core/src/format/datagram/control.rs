@@ -38,6 +38,8 @@ pub(crate) struct Identity {
     /// Its connection ids count up from about this one.
     pub first_connection_id: u64,
     pub is_leaf_only: bool,
+    /// The sequencer clears it while `hosts` lists the daemon, and for good, so that a retired host hands its role over.
+    pub is_replica_eligible: bool,
     pub has_access_rules: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
@@ -67,6 +69,7 @@ impl Identity {
             first_origin_seq: 0,
             first_connection_id: 0,
             is_leaf_only: false,
+            is_replica_eligible: false,
             has_access_rules: false,
             offer_position: 0,
             highest_token: 0,

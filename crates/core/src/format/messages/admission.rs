@@ -18,6 +18,8 @@ pub(crate) struct Applicant {
     pub name: String,
     /// Random, and constant across the incarnations of one process.
     pub process_id: u64,
+    /// See [`Tuning::ended_process_id`](crate::Tuning::ended_process_id).
+    pub ended_process_id: Option<u64>,
     pub hosts_digest: u64,
     pub hosts: HostSample,
     /// Present while `previous_hosts` has other names than `hosts`. `ProbeOptions` carries it.

@@ -83,11 +83,17 @@ impl Duplicates {
         let claim = Claim { holder, process_id: *process_id, name: name.clone(), address, reason };
         context.send_control(holder_address, &Control::Claim(claim));
         let was_replaced = name_holder.is_some() && !is_same_process && applicant.last_generation == Some(generation);
+        let has_holder_ended =
+            name_holder.is_some_and(|(_, daemon)| Some(daemon.identity.process_id) == applicant.ended_process_id);
         match () {
             // The holder has replaced a process that still runs, and the two must not evict each other in turn.
             _ if is_duplicate || was_replaced => Verdict::Refuse(reason),
             // Nothing shows that the host has moved, and a paused holder cannot deny the claim.
-            _ if holder_address != address && listed_address != Some(address) && !is_same_process => {
+            _ if holder_address != address
+                && listed_address != Some(address)
+                && !is_same_process
+                && !has_holder_ended =>
+            {
                 Verdict::Refuse(RefusalReason::NameInUse)
             }
             _ if sequencer.suspended_daemons.contains(slot) => Verdict::Admit,

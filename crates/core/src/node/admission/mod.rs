@@ -54,7 +54,8 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn new(config: &Config, process_id: u64) -> Self {
         let proposal = SettingsProposal::from_config(config);
-        let applicant = Applicant { name: config.name.clone(), process_id, proposal, ..Applicant::default() };
+        let (name, ended_process_id) = (config.name.clone(), config.tuning.ended_process_id);
+        let applicant = Applicant { name, process_id, ended_process_id, proposal, ..Applicant::default() };
         let mut admission = Self { applicant, ..Self::default() };
         admission.set_hosts(&config.hosts, &config.previous_hosts);
         admission

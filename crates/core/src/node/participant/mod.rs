@@ -97,6 +97,9 @@ impl Participant {
             first_origin_seq: clients.origin.first_seq,
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
+            is_replica_eligible: config.tuning.is_replica_eligible
+                && !config.tuning.is_leaf_only
+                && !config.has_own_entry(),
             has_access_rules: config.tuning.has_access_rules,
             offer_position,
             highest_token: clients.highest_token,

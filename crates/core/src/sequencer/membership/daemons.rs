@@ -192,10 +192,12 @@ impl Sequencer {
         // Such a restart with another list is equivalent to a reload.
         let inherits_check = removal
             .is_some_and(|removal| removal.is_host_list_checked && identity.presence_position <= removal.position);
+        let is_configured = self.hosts.contains(&identity.name);
+        identity.is_replica_eligible &= !is_configured;
         self.daemons[index] = Some(Daemon {
             admitted_position: self.position + 1,
             is_confirmed: false,
-            is_configured: self.hosts.contains(&identity.name),
+            is_configured,
             is_host_list_checked: has_current_list || inherits_check,
             pending_removal: None,
             upstream: incarnation,

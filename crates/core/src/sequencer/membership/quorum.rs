@@ -29,7 +29,7 @@ impl Sequencer {
     }
 
     /// Returns the daemon in `slot`, if it counts for every list that has its name.
-    fn find_voting_daemon(&self, slot: Slot) -> Option<&Daemon> {
+    pub(in crate::sequencer) fn find_voting_daemon(&self, slot: Slot) -> Option<&Daemon> {
         self.find_daemon(slot).filter(|daemon| {
             daemon.is_confirmed
                 && daemon.is_host_list_checked
@@ -141,6 +141,7 @@ impl Sequencer {
         let previous_voters: DaemonSet = self.iterate_voters().map(|(slot, _)| slot).collect();
         for daemon in self.daemons.iter_mut().flatten() {
             daemon.is_configured = hosts.contains(&daemon.identity.name);
+            daemon.identity.is_replica_eligible &= !daemon.is_configured;
             daemon.is_host_list_checked |= daemon.identity.hosts_digest == hosts.digest;
             daemon.proposed_hosts.take_if(|record| record.hosts.digest == hosts.digest);
         }

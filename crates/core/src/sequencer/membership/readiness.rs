@@ -16,7 +16,13 @@ impl Sequencer {
             has_other_proposal: iterate_active()
                 .any(|each| each.identity.proposal.target.get_timeouts() != current.get_timeouts()),
             has_retired_holder: (self.all_daemons.iterate_slots())
-                .any(|slot| self.get_handover_progress(slot).is_some() && !self.get_daemon(slot).is_configured),
+                .any(|slot| self.get_handover_progress(slot).is_some() && self.get_daemon(slot).is_retired()),
+            has_retired_follower: self
+                .replicas
+                .followers
+                .iterate_slots()
+                .any(|slot| self.get_daemon(slot).is_retired()),
+            eligible_non_voters: self.count_eligible_non_voters(),
             access_requirement: self.compute_access_requirement(),
         };
         if std::mem::replace(&mut self.readiness, readiness) != readiness {

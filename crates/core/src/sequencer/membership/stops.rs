@@ -82,18 +82,20 @@ impl Sequencer {
         self.get_daemon(slot).pending_removal.is_some() || self.stops.get_phase(slot) == StopPhase::Closed
     }
 
-    /// Whether a closed daemon waits in a ring that no member can keep, so that only a promotion can release it.
+    /// Whether a closed daemon, or a sole member, waits in a ring that no member can keep, so that only a promotion can
+    /// release it.
     pub fn needs_successor(&self) -> bool {
         let mut slots = self.ring_members.iter().filter_map(|&incarnation| self.find_slot(incarnation));
-        self.stops.iterate_slots(StopPhase::Closed).any(|slot| self.is_ring_member(slot))
+        (slots.clone().count() == 1
+            || self.stops.iterate_slots(StopPhase::Closed).any(|slot| self.is_ring_member(slot)))
             && slots.all(|slot| self.is_due_for_removal(slot))
     }
 
     /// Whether the ring needs a successor, and no active daemon is a better one than that in `slot`.
     pub fn is_only_successor(&self, slot: Slot) -> bool {
         self.needs_successor()
-            && self.can_have_role(slot, true)
-            && !self.iterate_active_daemons().any(|(other, _)| other != slot && self.is_eligible(other))
+            && self.can_join_ring(slot, true)
+            && !self.iterate_active_daemons().any(|(other, _)| other != slot && self.can_join_ring(other, false))
     }
 
     /// Whether a daemon that joined now would lose its quorum at once.
@@ -129,7 +131,7 @@ impl Sequencer {
 
     /// Whether no running daemon could keep the ring, and every daemon has its items up to the last barrier.
     pub fn is_generation_complete(&self) -> bool {
-        let can_keep_ring = |slot| self.is_ring_member(slot) || self.can_have_role(slot, true);
+        let can_keep_ring = |slot| self.is_ring_member(slot) || self.can_join_ring(slot, true);
         !self.stops.is_empty()
             && self.stops.count_before_barrier() == 0
             && !self.iterate_running_slots().any(can_keep_ring)

@@ -151,7 +151,8 @@ impl Sequencer {
         let hosts = Vec::from_iter(daemons.iter().copied().filter(|&slot| self.get_daemon(slot).is_configured));
         let [daemon_counts, host_counts] = [&daemons, &hosts].map(|slots| count_by_domain(slots, get_domain));
         let is_minority = |&slot: &Slot| {
-            2 * daemon_counts[get_domain(slot)] < daemons.len() || 2 * host_counts[get_domain(slot)] < self.hosts.len()
+            let host_count = host_counts.get(get_domain(slot)).copied().unwrap_or(0);
+            2 * daemon_counts[get_domain(slot)] < daemons.len() || 2 * host_count < self.hosts.len()
         };
         holders.iter().copied().filter(is_minority).collect()
     }

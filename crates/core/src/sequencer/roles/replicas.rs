@@ -46,12 +46,14 @@ impl Sequencer {
         self.find_daemon(slot).filter(|daemon| daemon.admitted_position <= position)
     }
 
+    /// Whether the daemon in `slot` is eligible, and has proven what a voter must.
+    pub fn can_become_replica(&self, slot: Slot) -> bool {
+        self.find_voting_daemon(slot).is_some() && self.is_eligible(slot)
+    }
+
     /// Whether the daemon in `slot` is a leaf that may become a replica.
     pub fn is_promotable_leaf(&self, slot: Slot) -> bool {
-        self.is_voter(slot)
-            && !self.suspended_daemons.contains(slot)
-            && !self.replicas.all.contains(slot)
-            && self.is_eligible(slot)
+        self.can_become_replica(slot) && !self.suspended_daemons.contains(slot) && !self.replicas.all.contains(slot)
     }
 
     pub(in crate::sequencer) fn add_followers(&mut self, attachments: &[Attachment]) {
@@ -197,6 +199,7 @@ impl Sequencer {
         self.is_topology_stale = false;
         self.emit_cluster_item(self.describe_followers(), None);
         self.update_holder_order();
+        self.update_readiness();
     }
 
     pub(in crate::sequencer) fn describe_followers(&self) -> ClusterItem {

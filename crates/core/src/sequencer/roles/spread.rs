@@ -158,7 +158,7 @@ impl Sequencer {
 
     fn compute_spread_state(&self, order: Option<&HostOrder>) -> SpreadState {
         let members = Vec::from_iter(self.ring_members.iter().filter_map(|&incarnation| self.find_slot(incarnation)));
-        let is_candidate = |slot: &Slot| self.is_eligible(*slot) && !members.contains(slot);
+        let is_candidate = |slot: &Slot| self.can_join_ring(*slot, false) && !members.contains(slot);
         let candidates = Vec::from_iter(self.iterate_active_daemons().map(|(slot, _)| slot).filter(is_candidate));
         let Some(order) = order else {
             return if self.has_dominant_label(&members, &candidates) {

@@ -9,6 +9,7 @@ mod handover;
 mod holders;
 mod idle_paths;
 mod intake_window;
+mod non_voters;
 mod origins;
 mod overload;
 mod payload_loss;
