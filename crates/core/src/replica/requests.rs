@@ -5,6 +5,9 @@ use crate::format::datagram::{Control, Identity, ReattachRequest};
 use crate::ring::RingConditions;
 use crate::transport::context::Context;
 
+/// A ring member that serves no leaves takes one only after this many moves, because a catch-up there slows the ring.
+const MIN_MOVE_COUNT_FOR_MEMBER: u32 = 2;
+
 impl Replica {
     /// Returns the upstream of a ring member, or of a follower that is in contact with a working ring.
     fn get_serving_upstream(&mut self, context: &Context) -> Option<(&mut Upstream, RingConditions)> {
@@ -38,6 +41,7 @@ impl Replica {
     pub fn handle_reattach(&mut self, context: &mut Context, request: ReattachRequest, is_preferred: bool) {
         let ReattachRequest { incarnation, address, position, is_transferring, .. } = request;
         let is_working = self.is_working(context);
+        let is_member = self.get_member().is_some();
         let has_ring_rotated = self.get_member().is_some_and(|member| member.circulation.summary.is_some());
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return };
         let sequencer = &upstream.replicated.sequencer;
@@ -49,6 +53,10 @@ impl Replica {
                 if request.attachment_number.is_some_and(|number| number < sequencer.get_attachment(slot).number) {
                     return;
                 }
+                let is_preferred = is_preferred
+                    && (!is_member
+                        || sequencer.are_members_upstreams()
+                        || upstream.leaf_detector.progress_tracker.get_move_count(slot) >= MIN_MOVE_COUNT_FOR_MEMBER);
                 let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);
                 let next_upstream =
                     other_slot.map_or(upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);

@@ -9,7 +9,8 @@ use ordercast_sim::{
 };
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, block_links, build_parameters, build_ring_parameters,
+    build_uniform_loss,
 };
 
 const HOST_COUNT: usize = 90;
@@ -145,6 +146,54 @@ fn replacement_of_a_follower_moves_no_leaf_of_another() {
     for (leaf, upstream) in list_upstreams(&simulation.cluster) {
         assert!([follower, upstream].contains(&previous_upstreams[&leaf]), "d{leaf} has moved to d{upstream}");
     }
+}
+
+/// The 3 members feed 12 relays, which feed the other 28 followers.
+fn start_cluster_with_relays() -> LoadedCluster {
+    let mut parameters = build_ring_parameters(70, 3);
+    parameters.tuning.replica_count = Some(43);
+    LoadedCluster::start_default(parameters)
+}
+
+/// The first follower gets the relay's member, and the leader replaces the relay before that follower is suspended too.
+#[test]
+fn failure_of_a_relay_and_its_first_follower_demotes_none_of_its_others() {
+    for follower_index in 0..2 {
+        let mut loaded = start_cluster_with_relays();
+        let feeders = loaded.simulation.cluster.list_feeders();
+        let list_fed = |relay| Vec::from_iter(feeders.keys().copied().filter(|follower| feeders[follower] == relay));
+        let relay = *feeders.keys().max_by_key(|&&relay| list_fed(relay).len()).unwrap();
+        let hosts = vec![relay, list_fed(relay)[follower_index]];
+        loaded.run_fault(Fault::Partition(hosts.clone()), SECOND);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&hosts);
+        assert_eq!(list_demoted_hosts(&outcome), BTreeSet::new());
+        // They get a working relay at once, so only safe messages wait for the second suspension.
+        outcome.assert_max_wait(&hosts, 300 * MILLISECOND);
+    }
+}
+
+#[test]
+fn leaves_that_return_from_a_long_partition_are_served_by_no_ring_member() {
+    let mut loaded = start_cluster_with_relays();
+    let leaves = Vec::from_iter(list_upstreams(&loaded.simulation.cluster).into_keys().take(10));
+    loaded.run_fault(Fault::Partition(leaves.clone()), 1500 * MILLISECOND);
+    loaded.simulation.run_for(500 * MILLISECOND);
+    let upstreams = list_upstreams(&loaded.simulation.cluster);
+    assert!(upstreams.values().all(|upstream| !loaded.ring.contains(upstream)), "upstreams = {upstreams:?}");
+    loaded.finish_run().assert_only_affected(&leaves);
+}
+
+#[test]
+fn leaf_that_reaches_no_follower_moves_to_a_ring_member() {
+    let mut loaded = start_cluster_with_relays();
+    let leaf = *list_upstreams(&loaded.simulation.cluster).keys().next().unwrap();
+    let followers = loaded.simulation.cluster.list_hosts_with_role(Role::Replica);
+    loaded.simulation.cluster.inject_fault(block_links(leaf, &followers));
+    loaded.simulation.wait_until("a ring member serves the leaf", 2 * SECOND, |cluster| {
+        cluster.get_upstream(leaf).is_some_and(|upstream| loaded.ring.contains(&upstream))
+    });
+    loaded.finish_run().assert_no_disconnect();
 }
 
 fn build_delay_fault(host: HostIndex) -> Fault {

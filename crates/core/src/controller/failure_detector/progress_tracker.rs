@@ -103,6 +103,11 @@ impl ProgressTracker {
         }
     }
 
+    /// Returns how often the daemon has moved during its present suspension.
+    pub fn get_move_count(&self, slot: Slot) -> u32 {
+        self.progress.get(&slot).map_or(0, |progress| progress.move_count)
+    }
+
     /// The time that counts toward `removal_timeout`.
     pub fn get_stall_time(&self, context: &Context, slot: Slot) -> Duration {
         self.progress.get(&slot).map_or(Duration::ZERO, |progress| {

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
-use crate::format::record::{ControlRecord, StateChange};
+use crate::format::record::{Attachment, ControlRecord, StateChange};
 use crate::format::timeouts::Timeouts;
 use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
@@ -42,10 +42,15 @@ impl StateChangeBatcher {
                 Timeouts::MAX_CHANGE_HOLD
             });
             let is_of_kind = |change: StateChange| ChangeKind::classify_change(change) == kind;
+            // A follower's suspension ends the wait of its leaves and of the followers that it feeds.
+            let is_urgent = |&(change, attachment): &(StateChange, Attachment)| {
+                is_of_kind(change) && sequencer.replicas.followers.contains(attachment.slot)
+            };
             let held_since = &mut self.held_since[kind as usize];
             if requests.due.iter().any(|&(change, _)| is_of_kind(change))
                 && requests.is_imminent[kind as usize]
                 && sequencer.has_quorum
+                && !requests.due.iter().any(is_urgent)
                 && now - *held_since.get_or_insert(now) < max_hold
             {
                 requests.due.retain(|&(change, _)| !is_of_kind(change));

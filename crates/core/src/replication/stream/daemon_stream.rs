@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::meter::StreamMeter;
+use super::prefetch::Prefetch;
 use super::{ItemStore, PayloadSource};
 use crate::Time;
 use crate::base::daemon_set::Slot;
@@ -23,9 +24,6 @@ const MAX_SCANNED_ITEM_COUNT: usize = 4096;
 /// A daemon that has received this much has made progress, even if it has passed no checkpoint. Those can be megabytes
 /// apart. See `journal/failure-detection.md`.
 const MIN_PROGRESS_BYTES: u64 = 32 << 10;
-
-/// A stream that lacks a payload requests those of this many stored items at once.
-const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 
 /// A daemon that takes its items at this rate, 200 Mbit/s, is not late however many there are.
 const MIN_BYTES_PER_MICROSECOND: u64 = 25;
@@ -62,11 +60,12 @@ pub(super) struct Backlog {
     mark: Option<(u64, Time)>,
     /// Present while the next item lacks its payload.
     awaited_payload: Option<AwaitedPayload>,
+    prefetch: Option<Prefetch>,
 }
 
 impl Backlog {
     pub fn new(now: Time, position: u64) -> Self {
-        Self { position, since: now, mark: None, awaited_payload: None }
+        Self { position, since: now, mark: None, awaited_payload: None, prefetch: None }
     }
 
     /// A stream that keeps waiting briefly for payloads may never leave its backlog, although it keeps up.
@@ -167,6 +166,7 @@ impl DaemonStream {
         let position = sequencer.acked_positions[usize::from(self.attachment.slot)].max(consumed_position.unwrap_or(0));
         if backlog.position < position {
             (backlog.position, backlog.awaited_payload) = (position, None);
+            backlog.prefetch = backlog.prefetch.map(|_| Prefetch::new(position));
         }
     }
 
@@ -184,16 +184,31 @@ impl DaemonStream {
                     let since = backlog.awaited_payload.map_or(now, |awaited| awaited.since);
                     backlog.awaited_payload = id.map(|id| AwaitedPayload { id, is_lost: payloads.is_lost(id), since });
                     self.blocked_at = now;
-                    request_payloads(store, backlog.position, self.attachment.slot, payloads);
-                    return false;
+                    if item.get_payload_ref().is_some_and(|payload| payloads.request_payload(&payload)) {
+                        backlog.prefetch = Some(Prefetch::new(backlog.position));
+                    }
+                    return self.poll_prefetch(store, payloads);
                 };
                 item.write(output, payload);
                 backlog.awaited_payload = None;
+                backlog.prefetch.iter_mut().for_each(|prefetch| prefetch.record_progress(payload.len()));
             }
             backlog.position = item.position;
         }
         self.backlog = None;
         false
+    }
+
+    /// Returns whether a further step is due. A daemon that has not answered may have failed, or may have those items.
+    fn poll_prefetch(&mut self, store: &ItemStore, payloads: &mut impl PayloadSource) -> bool {
+        let is_answering = self.is_local || self.channel.heard_at.is_some();
+        let Some(Backlog { prefetch, .. }) = self.backlog.as_mut().filter(|_| is_answering) else { return false };
+        if let Some(due) = prefetch.filter(Prefetch::is_step_due) {
+            *prefetch = due.run_step(store, self.attachment.slot, payloads);
+        }
+        // Nobody waits for a suspended daemon, so it gets one step for each round trip, and leaves the rest of the CPU time.
+        prefetch.take_if(|_| self.channel.watermark.is_suspended != 0);
+        prefetch.is_some_and(|prefetch| prefetch.is_step_due())
     }
 
     /// Translates the channel's consumed offset into a position. `last_position` is the sequencer's.
@@ -309,15 +324,6 @@ impl DaemonStream {
 
     pub fn is_window_full(&self) -> bool {
         self.channel.sender.is_window_full()
-    }
-}
-
-/// Requests the missing payloads of the items for `slot` after `position`, unless the first is already awaited.
-fn request_payloads(store: &ItemStore, position: u64, slot: Slot, payloads: &mut impl PayloadSource) {
-    let items = store.iterate_after(position).take(MAX_PREFETCHED_ITEM_COUNT);
-    let mut needed = items.filter(|item| item.destinations.contains(slot)).filter_map(|item| item.get_payload_ref());
-    if needed.next().is_some_and(|payload| payloads.request_payload(&payload)) {
-        needed.for_each(|payload| _ = payloads.request_payload(&payload));
     }
 }
 

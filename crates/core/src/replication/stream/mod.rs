@@ -5,6 +5,7 @@ mod archive_usage;
 mod daemon_stream;
 mod dense_pacer;
 mod meter;
+mod prefetch;
 mod store;
 
 use std::collections::VecDeque;

@@ -145,6 +145,7 @@ impl Sequencer {
         // Followers that feed others come first, because they need a member.
         let mut others = Vec::from_iter(followers.iter().copied().filter(|&slot| !is_direct(&members, slot)));
         others.sort_by_cached_key(|&slot| (count_fed(self, slot) == 0, weak_followers.contains(slot)));
+        let mut orphans = DaemonSet::default();
         for slot in others {
             let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
             if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
@@ -163,7 +164,18 @@ impl Sequencer {
             };
             let rank_relay =
                 |relay| rank_feeder(get_incarnation(self, relay), count_fed(self, relay), max_relayed_count);
-            let relay = relays.min_by_key(|&relay| rank_relay(relay)).filter(|_| count_fed(self, slot) == 0);
+            // A relay that is younger than the stall of this follower lacks its next entry, and another orphan is as late.
+            let is_orphan =
+                self.get_daemon(slot).feed.is_some() && feeder.is_none_or(|each| !self.replicas.all.contains(each));
+            let can_resume = |relay: Slot| {
+                !is_orphan
+                    || (!orphans.contains(relay)
+                        && self.get_daemon(relay).replica_position <= self.acked_positions[usize::from(slot)])
+            };
+            let relay = relays
+                .filter(|&relay| can_resume(relay))
+                .min_by_key(|&relay| rank_relay(relay))
+                .filter(|_| count_fed(self, slot) == 0);
             let has_near_member = members.iter().any(|&(member, _)| is_near(member));
             let Some((member, fed)) =
                 members.iter_mut().min_by_key(|(member, fed)| rank_feeder(*member, fed.len(), max_feed_count))
@@ -179,6 +191,9 @@ impl Sequencer {
                     *member
                 }
             };
+            if is_orphan {
+                orphans.insert(slot);
+            }
             self.set_feeder(slot, feeder);
         }
         self.publish_replicas();

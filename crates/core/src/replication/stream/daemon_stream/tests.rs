@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 use crate::base::daemon_set::DaemonSet;
 use crate::format::datagram::Identity;
@@ -44,6 +46,53 @@ impl DaemonStream {
             assert_eq!(self.get_awaited_payload().is_some(), has_backlog);
         }
     }
+}
+
+/// Has no payload, and records the requests.
+#[derive(Default)]
+struct RequestedPayloads(BTreeSet<PayloadId>);
+
+impl PayloadSource for RequestedPayloads {
+    fn get_payload(&self, _: PayloadId) -> Option<&[u8]> {
+        None
+    }
+
+    fn request_payload(&mut self, payload: &PayloadRef) -> bool {
+        self.0.insert(payload.id)
+    }
+
+    fn is_lost(&self, _: PayloadId) -> bool {
+        false
+    }
+}
+
+/// Returns how many payloads a new stream requests before any arrives. Every hundredth of 50,000 items is for its daemon.
+fn count_prefetched_payloads(payload_bytes: u32, is_answering: bool, is_suspended: bool) -> usize {
+    let (sequencer, _) = build_sequencer_and_store();
+    let (mut items, mut store, mut payloads) = <(ItemIndex, ItemStore, RequestedPayloads)>::default();
+    for index in 0..50_000 {
+        let id = PayloadId { incarnation: 1, origin_seq: index, checksum: 0 };
+        let destinations = DaemonSet::from_slot(Slot::from(index % 100 != 0));
+        items.push_payload(sequencer.position + index, destinations, (id, payload_bytes), &Holders::default());
+    }
+    store.push_items(items);
+    let mut stream = DaemonStream { is_local: false, ..DaemonStream::new(Time(0), &sequencer, 0) };
+    stream.channel.heard_at = is_answering.then_some(Time(0));
+    stream.channel.watermark.is_suspended = is_suspended.into();
+    (0..20).for_each(|_| _ = stream.catch_up(Time(0), &store, &mut payloads));
+    payloads.0.len()
+}
+
+#[test]
+fn stream_of_an_active_daemon_requests_its_backlog_in_one_round_trip() {
+    assert_eq!(count_prefetched_payloads(1000, true, false), 500);
+}
+
+#[test]
+fn prefetch_ends_early_for_large_payloads_and_for_a_suspended_or_silent_daemon() {
+    assert_eq!(count_prefetched_payloads(1 << 20, true, false), 82);
+    assert_eq!(count_prefetched_payloads(1000, true, true), 82);
+    assert_eq!(count_prefetched_payloads(1000, false, false), 1);
 }
 
 #[test]

@@ -1,0 +1,43 @@
+# Faults at the full load
+
+## Problem
+
+The first run of `torvane-faults.toml` at 150,000 sends/s on 400 hosts refused nothing, and one daemon's failure delayed others by 0.4 to 0.6 s. But a partition of ten daemons delayed them by 1.2 s,
+the waits exceeded 1 s until 5 s after its end, and a healthy follower was demoted as lagging. The [host model](../docs/host-model.md) `measured` showed the same with `--timeline`, and traces then gave the causes.
+
+## Phases of a wait
+
+These are from the model, before the changes below. Without a fault, its longest wait in each 50 ms is already 130 to 170 ms, for an agreed message behind a safe one of its connection.
+
+| Fault | Phases, in ms | Longest agreed / safe wait |
+| --- | --- | --- |
+| The leader crashes | 170 until the next ring commits, up to 130 for the resubmitted backlog, and 145 for a safe round beside that backlog | 455 / 491 |
+| A follower crashes | 180 until its suspension, 100 for its leaves' catch-up, and a safe round | 388 / 393 |
+| A leaf pauses | 140 until its suspension, and the rest of a safe round. Only a connection with a safe message waits | 255 / 285 |
+| Ten daemons are cut off, among them a relay and its first follower | 200 until the relay's suspension, 130 until that follower's, 90 until the demotion of the relay's other follower, 270 for its leaves' catch-up, and a safe round | 796 / 829 |
+
+## Changes
+
+Each row adds to the previous one. All have that partition, for 1.2 s, with one seed.
+
+| Change | During the partition | After it |
+| --- | --- | --- |
+| None | 796 / 829, and a demotion | 339 / 373 |
+| The prefetch is pipelined, and an orphaned follower gets an older relay | 572 / 617 | 281 / 320 |
+| A follower's suspension is not held, and no ring member takes a returning leaf | 505 / 559 | 203 / 203 |
+
+- **Prefetch.** A new stream requested the payloads of 8,192 stored items, and the next ones a round trip later. That is 55 ms of the log at this load, so every move took 150 to 270 ms, also one without a fault.
+  A stream now requests up to 4 MiB at once. That of a suspended daemon keeps the earlier pace, because nobody waits for it. One whose daemon has not answered requests nothing further: the failure of a zone had caused 680,000 fetches/s for crashed leaves.
+- **Orphans.** The relay with the fewest feeds got a failed relay's followers. That was another orphan, or the failed relay's replacement, whose log begins after their next entry.
+- **Hold.** The leader held a suspension for up to 50 ms while others were imminent. A leaf's delays only safe messages, but a follower's delays every message of its leaves.
+- **Returning leaves.** After 1 s, a leaf asks to be served by any replica that hears it, and it always asks a ring member. So all returning leaves caught up on members, which have no payloads, and stayed there. The median ordering delay tripled.
+  A member now takes a leaf only after two other moves.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| A returning leaf postpones its request for 100 ms, so that it keeps the upstream that has its pushes | Half of the leaves still moved, because that upstream's probes had backed off to an eighth of the outage. It also failed two tests of slow links and paused holders. Dropped |
+| Every moved feed avoids young relays | That changed the tree during the formation, in which no follower lags. Only orphans do so now |
+
+**Wrong guess:** that fetches from failed holders waited for their timeouts. Of about 20,000 fetches, 13 took over 70 ms. Most of those waited for a push from an upstream whose own feed had stopped, so that its pushes seemed queued. That is unchanged.
