@@ -569,6 +569,8 @@ impl Replica {
                 _ => context.send_control(leader.address, &Control::LatenessReport { incarnation, lateness }),
             }
         }
+        // A full transmit queue would drop nearly every report that follows the pings.
+        self.lateness_meter.send_pings(context);
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {

@@ -138,7 +138,7 @@ impl LatenessMeter {
         self.peers.iter_mut().for_each(|peer| peer.samples.clear());
     }
 
-    /// Sends a round of pings if one is due, and returns whether it has. With `has_feed_gap`, a follower applies no item,
+    /// Begins a round of pings if one is due, and returns whether it has. With `has_feed_gap`, a follower applies no item,
     /// so its `credit` does not show the traffic.
     pub fn poll_pings(
         &mut self,
@@ -174,13 +174,17 @@ impl LatenessMeter {
             peer.samples.extend(samples.clone());
             peer.samples.drain(..peer.samples.len().saturating_sub(WINDOW_ROUND_COUNT));
         }
+        self.due_at = (self.credit > 0).then_some(now + interval);
+        context.wake_at(context.now + interval);
+        true
+    }
+
+    /// Sends the round that [`Self::poll_pings`] has begun.
+    pub fn send_pings(&self, context: &mut Context) {
         let build_ping = |padding| Control::Ping(Ping { is_reply: false, number: self.number, padding });
         let ping = Control::build_padded(get_ping_bytes(context), build_ping);
         let destinations = Vec::from_iter(self.peers.iter().map(|each| each.peer.address));
         context.broadcast_control(&destinations, &ping);
-        self.due_at = (self.credit > 0).then_some(now + interval);
-        context.wake_at(context.now + interval);
-        true
     }
 
     /// Replaces the peers that are no longer replicas. A ping within one host would pass no link.
