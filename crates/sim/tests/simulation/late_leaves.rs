@@ -213,3 +213,19 @@ fn leaf_with_a_long_lag_is_suspended_although_a_throttled_member_keeps_stalling_
 fn leaf_with_a_short_lag_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
     (0..7).for_each(|seed| assert_suspension_during_stalls(seed, 200 * MILLISECOND));
 }
+
+/// The longest backoff can start again once, because the leaf moves to another upstream.
+#[test]
+fn backoff_of_a_late_leaf_doubles_with_each_suspension() {
+    let (mut loaded, leaf) = start_cluster(9, 500);
+    for backoff in [640, 1280, 2560, 5120].map(|backoff_ms| backoff_ms * MILLISECOND) {
+        let simulation = &mut loaded.simulation;
+        let is_active = |cluster: &Cluster| cluster.get_status(loaded.ring[0]).active_daemon_count == HOST_COUNT;
+        let fault = simulation.cluster.inject_fault(Fault::Stalls(vec![leaf], StallPattern::from_cpu_quota(25)));
+        simulation.wait_until("the leaf is suspended", SECOND, |cluster| !is_active(cluster));
+        simulation.cluster.heal_fault(fault);
+        let delay = simulation.wait_until("the leaf has resumed", 2 * backoff, is_active);
+        assert!(delay >= backoff, "the leaf has resumed after {delay:?}, and not {backoff:?}");
+    }
+    loaded.finish_run().assert_no_disconnect();
+}

@@ -17,6 +17,8 @@ use crate::transport::context::Context;
 
 /// In silence limits: the lag beyond which a late leaf is suspended in any case. Backpressure starts far below it.
 pub(super) const MAX_LAG_LIMIT_COUNT: u32 = 8;
+/// The backoff of a late leaf keeps doubling up to this failure. Each of its returns costs safe messages a late period.
+const MAX_LATE_FAILURE_COUNT: u32 = 8;
 
 pub(super) enum LeafVerdict {
     Unchanged,
@@ -160,10 +162,11 @@ pub(super) fn assess_suspended_daemon(
 ) -> LeafVerdict {
     let now = context.now;
     let daemon = sequencer.get_daemon(stream.attachment.slot);
-    let failure_count = daemon.failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
+    let max_failure_count = if daemon.was_late { MAX_LATE_FAILURE_COUNT } else { MAX_BACKOFF_FAILURE_COUNT };
+    let failure_count = daemon.failure_count.min(max_failure_count);
     // Only a daemon that was suspended as late must do better than an active one.
     let threshold = match failure_count {
-        MAX_BACKOFF_FAILURE_COUNT if daemon.was_late => late_threshold * 3 / 4,
+        MAX_BACKOFF_FAILURE_COUNT.. if daemon.was_late => late_threshold * 3 / 4,
         _ => late_threshold.max(context.get_duration(Timeouts::NORMAL_LAG)),
     };
     (stream.late_period, stream.is_suspension_expected) = (None, false);

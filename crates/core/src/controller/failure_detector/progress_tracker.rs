@@ -6,12 +6,13 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::format::timeouts::MAX_BACKOFF_FAILURE_COUNT;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
 /// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
 const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
-/// During a transfer, that time quadruples with each move, at most this often.
+/// During a transfer, or after repeated lateness, that time quadruples with each move, at most this often.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 /// A value of the sequencer, and since when it has been that.
@@ -32,6 +33,8 @@ struct Progress {
     incarnation: u64,
     /// A wait for a payload has its own timeout, and does not count toward that of an earlier or later failure.
     is_waiting: bool,
+    /// Whether it has been late repeatedly. A move restarts its backoff, which can exceed the interval between moves.
+    is_often_late: bool,
     /// The observed changes of `attachment_number`.
     move_count: u32,
     attachment_number: Observation,
@@ -82,6 +85,7 @@ impl ProgressTracker {
             let progress = self.progress.entry(slot).or_insert_with(|| Progress {
                 incarnation: daemon.identity.incarnation,
                 is_waiting: sequencer.waiting_daemons.contains(slot),
+                is_often_late: daemon.was_late && daemon.failure_count > MAX_BACKOFF_FAILURE_COUNT,
                 move_count: 0,
                 attachment_number: Observation { value: daemon.attachment_number, since: now },
                 ack_count: Observation { value: daemon.ack_count, since: now },
@@ -138,7 +142,8 @@ impl ProgressTracker {
         let is_stalled = attachment_age > timeout
             && if is_first { position_age > timeout } else { ack_age > timeout && !is_transferring };
         // Each move that has not helped makes it likelier that the slow link is the daemon's own.
-        let backoff_exponent = if is_transferring { progress.move_count.min(MAX_BACKOFF_EXPONENT) } else { 0 };
+        let has_backoff = is_transferring || progress.is_often_late;
+        let backoff_exponent = if has_backoff { progress.move_count.min(MAX_BACKOFF_EXPONENT) } else { 0 };
         let is_slow = attachment_age > SLOW_ATTACHMENT_TIMEOUT_COUNT * 4u32.pow(backoff_exponent) * timeout;
         // A move just after an advance discards little.
         is_stalled || (is_slow && position_age < timeout)

@@ -19,6 +19,8 @@ const TOLERATED_SCORE: u32 = 100;
 const TOLERATED_LOSS_PERMILLE: u32 = 30;
 /// A replica is slow above this multiple of the median, plus [`TOLERATED_SCORE`]. It recovers below half of that.
 const MEDIAN_FACTOR: u32 = 2;
+/// On hosts that all have a queue, a burst of work raises a healthy follower's score by this many medians for up to 1 s.
+const BURST_MEDIAN_FACTOR: u32 = 4;
 
 /// A replica that sends more than this percentage of its role's median may have a longer queue. Its load would move with
 /// the role, as for a large message, a busy origin or a leaf that catches up.
@@ -174,7 +176,7 @@ impl SlowReplicaDetector {
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 let marginal_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION);
-                let is_marginal = score < 2 * threshold;
+                let is_marginal = score < 2 * threshold + BURST_MEDIAN_FACTOR * median_score * u32::from(is_follower);
                 report.excess_lateness = score.saturating_sub(threshold);
                 report.late_since = report.late_since.or(Some(context.now)).filter(|_| score > threshold);
                 report.needs_relief =

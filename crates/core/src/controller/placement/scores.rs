@@ -24,6 +24,8 @@ const MEDIAN_SCORE: f64 = 100.0;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Steal time comes in stalls, so it raises the highest latencies more than a slower core does.
 const STEAL_WEIGHT: f64 = 2.0;
+/// A role raises the steal time too. So a leaf's counts as higher by the median of the replicas, up to this.
+const MAX_ROLE_STEAL_PERMILLE: u32 = 100;
 /// A replica's own work causes this [`CpuMetrics::stall_us`]. As much again adds [`MEDIAN_SCORE`].
 const TOLERATED_STALL_US: u32 = 1500;
 /// Up to this multiple of the role's median is usual.
@@ -132,9 +134,13 @@ impl Scores {
         };
         let usual_run_queues = compute_usual_values(|metrics| metrics.run_queue_permille);
         let usual_stalls = compute_usual_values(|metrics| metrics.stall_us).map(|usual| usual.max(TOLERATED_STALL_US));
+        let replicas = reports.values().filter(|(is_replica, _)| *is_replica);
+        let role_steal =
+            compute_median(replicas.map(|(_, metrics)| metrics.steal_permille)).min(MAX_ROLE_STEAL_PERMILLE);
         let compute_slowness = |&(is_replica, metrics): &(bool, CpuMetrics)| {
             let run_queue = metrics.run_queue_permille.saturating_sub(usual_run_queues[usize::from(is_replica)]);
-            let wait_permille = STEAL_WEIGHT * f64::from(metrics.steal_permille) + f64::from(run_queue);
+            let steal = metrics.steal_permille.saturating_add(role_steal * u32::from(!is_replica));
+            let wait_permille = STEAL_WEIGHT * f64::from(steal) + f64::from(run_queue);
             ((f64::from(metrics.reference_ns) * (1.0 + wait_permille / 1000.0)) as u32).max(1)
         };
         let median_slowness = f64::from(compute_median(reports.values().map(compute_slowness)));
