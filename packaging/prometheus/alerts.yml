@@ -159,6 +159,14 @@ groups:
           summary: The daemon at {{ $labels.instance }} resends {{ $value | humanizePercentage }} of its datagrams.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastpacketloss
 
+      - alert: OrdercastPathLimited
+        expr: max by (job) (ordercast_path_limited) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A path drops full datagrams, so the cluster sends smaller ones. `ordercast status` gives the limit.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastpathlimited
+
       - alert: OrdercastUnauthenticatedDatagrams
         expr: rate(ordercast_authentication_failures_total[2m]) > 0 or rate(ordercast_version_mismatches_total[2m]) > 0
         for: 10m

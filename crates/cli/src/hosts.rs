@@ -31,6 +31,10 @@ impl HostRow {
         Self { name, address, error, summary, score: None, notes: Vec::new() }
     }
 
+    fn get_delay_ms(&self) -> Option<u64> {
+        Some(self.summary.as_ref()?.delay_ms)
+    }
+
     fn format_cells(&self) -> String {
         let address = self.address.map_or("-".to_owned(), |address| address.to_string());
         let cells = match &self.summary {
@@ -51,7 +55,8 @@ impl HostRow {
         let problems = problems.map(|problem| escape_message(problem).replace('\n', " "));
         let notes: Vec<_> = self.notes.iter().map(|&note| note.to_owned()).chain(problems).collect();
         let score = self.score.map_or("-".to_owned(), |score| score.to_string());
-        format!("{}\t{address}\t{cells}\t{score}\t{}", escape_text(&self.name), notes.join("; "))
+        let delay = self.get_delay_ms().map_or("-".to_owned(), |delay_ms| format!("{delay_ms}ms"));
+        format!("{}\t{address}\t{cells}\t{score}\t{delay}\t{}", escape_text(&self.name), notes.join("; "))
     }
 }
 
@@ -91,8 +96,10 @@ pub fn run_hosts(args: ReportArgs) -> anyhow::Result<()> {
     if args.json {
         return write_json(&rows);
     }
+    // A daemon that has not answered can be paused right now.
+    rows.sort_by_key(|row| std::cmp::Reverse(row.get_delay_ms().unwrap_or(u64::MAX)));
     let header =
-        "DAEMON\tADDRESS\tSTATE\tROLE\tVERSION\tBUILD\tPROTOCOL\tKEYS\tHOSTS\tCLIENTS\tSCORE\tNOTES".to_owned();
+        "DAEMON\tADDRESS\tSTATE\tROLE\tVERSION\tBUILD\tPROTOCOL\tKEYS\tHOSTS\tCLIENTS\tSCORE\tDELAY\tNOTES".to_owned();
     write_table([header].into_iter().chain(rows.iter().map(HostRow::format_cells)))
 }
 

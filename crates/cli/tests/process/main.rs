@@ -10,6 +10,7 @@ mod commands;
 mod configuration;
 mod containers;
 mod diagnosis;
+mod failure_alerts;
 mod field_failures;
 mod host_changes;
 mod identity;

@@ -158,6 +158,9 @@ pub struct Metrics {
     /// The length of [`StatusReport::faults`].
     pub fault_count: usize,
     pub uptime_ms: u64,
+    /// Whether [`Status::datagram_limit`] restricts the datagrams.
+    #[serde(default)]
+    pub is_path_limited: bool,
     /// See [`Status::is_outdated`]. The next two counts are then unknown, and 0.
     #[serde(default)]
     pub is_outdated: bool,

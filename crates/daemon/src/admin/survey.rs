@@ -82,6 +82,9 @@ pub struct DaemonSummary {
     pub proposed_settings: DynamicSettings,
     pub client_count: u64,
     pub slow_reader_count: u64,
+    /// Its longest stall or lag in the last 5 to 10 s.
+    #[serde(default)]
+    pub delay_ms: u64,
     /// The inputs of this daemon's score.
     #[serde(default)]
     pub cpu: Option<CpuMetrics>,

@@ -8,8 +8,8 @@ use siphasher::sip::SipHasher24;
 
 use super::EventLoop;
 use crate::admin::{
-    DaemonSummary, IncompatiblePeer, MAX_TRAFFIC_INTERVAL, Reply, Report, State, Status, TRAFFIC_MARGIN, Topic,
-    get_build_info,
+    Activity, DaemonSummary, IncompatiblePeer, MAX_TRAFFIC_INTERVAL, Reply, Report, State, Status, TRAFFIC_MARGIN,
+    Topic, get_build_info,
 };
 use crate::clock::{draw_unique_value, read_clock};
 use crate::survey::{Request, Response, Round, Surveys};
@@ -135,7 +135,11 @@ impl EventLoop {
             .chain(refusal.map(ToString::to_string))
             .chain(self.describe_faults().lines().map(str::to_owned))
             .collect();
+        let (uptime, sent_count) = (read_clock() - self.started_at, self.clients.get_sent_count());
+        let Activity { loop_stalls, stream_lag, .. } = self.history.summarize_activity(uptime, sent_count, false);
         DaemonSummary {
+            delay_ms: loop_stalls.get_quantile(1.0).max(stream_lag.get_quantile(1.0)).unwrap_or_default().as_millis()
+                as u64,
             state: status.state,
             role: status.role,
             generation: status.generation,

@@ -123,6 +123,7 @@ impl EventLoop {
             state: status.state,
             fault_count: self.maintenance.faults.len(),
             uptime_ms: self.get_uptime_ms(),
+            is_path_limited: status.datagram_limit != Default::default(),
             is_outdated: status.is_outdated,
             active_daemon_count: status.active_daemon_count,
             active_host_count: status.count_active_hosts(),

@@ -38,6 +38,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
         ("protocol_version", metrics.protocol_version.into(), "The protocol version that the cluster uses."),
+        ("path_limited", metrics.is_path_limited.into(), "1 while the datagrams are restricted, because a path drops larger ones."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),
         ("clients", clients.client_count, "Open client connections."),
         ("client_queue_bytes", clients.queued_bytes, "Events that clients have not read."),

@@ -3,6 +3,7 @@
 mod cluster;
 mod load;
 mod process;
+mod prometheus;
 mod routed_cluster;
 
 use std::io::{Read, Write};
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 pub use cluster::TestCluster;
 pub use load::Load;
 pub use process::{EXECUTABLE, Outcome, Process, build_command, run_command};
+pub use prometheus::{Prometheus, RULES};
 pub use routed_cluster::RoutedCluster;
 
 /// Bounds every wait. It is long because the tests must pass on two busy cores.
