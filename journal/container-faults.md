@@ -14,4 +14,7 @@
 
 A Rust client that gets too few descriptors now blames its limit only if it cannot open another one.
 
-**Limits.** A running daemon's check of the other IP version needs a second port if the daemon has bound that address. The tests imitate a sandbox with `LD_PRELOAD`: none ran under Docker or gVisor, and the client's message has no test.
+**Limits.** A running daemon's check of the other IP version needs a second port if the daemon has bound that address. The tests imitate a sandbox with `LD_PRELOAD`: none ran under Docker or gVisor.
+
+**Tests without the fixes.** Each fix was disabled by itself, and its test in `crates/cli/tests/process/containers.rs` failed: the signal handlers, the wait for the record, the wait for the address,
+the survey's port, the optional socket options, the growth of the descriptor table, `SO_PEERGROUPS`, the abstract socket, and the client's message.

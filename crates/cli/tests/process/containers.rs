@@ -1,13 +1,13 @@
 //! Conditions of containers: process 1, late DNS records and addresses, strict firewalls and sandboxes.
 
-use std::fs;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixListener, UnixStream};
 use std::process::Command;
+use std::{fs, io, thread};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use ordercast::Connection;
+use ordercast::{ConnectOptions, Connection, Transport};
 use tempfile::TempDir;
 
 use crate::support::{
@@ -84,6 +84,25 @@ fn daemon_serves_clients_without_optional_kernel_features() {
         let status = fs::read_to_string(format!("/proc/{}/status", daemon.child.id())).unwrap();
         status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap().trim().parse::<u32>().unwrap() >= 1024
     });
+}
+
+/// The relay passes the bytes without their descriptors, like a sandbox.
+#[test]
+fn client_without_the_shared_memory_descriptors_does_not_blame_its_limit() {
+    let cluster = TestCluster::start(1, &[]);
+    let (relay_path, daemon) =
+        (cluster.directory.path().join("relay"), UnixStream::connect(cluster.get_socket_path(0)));
+    let (listener, daemon) = (UnixListener::bind(&relay_path).unwrap(), daemon.unwrap());
+    thread::spawn(move || {
+        let client = listener.accept().unwrap().0;
+        thread::scope(|scope| {
+            for (mut source, mut destination) in [(&client, &daemon), (&daemon, &client)] {
+                scope.spawn(move || io::copy(&mut source, &mut destination));
+            }
+        });
+    });
+    let error = ConnectOptions::new().transport(Transport::SharedMemory).connect(relay_path).err().unwrap().to_string();
+    assert!(error.contains("the sandbox has not passed") && !error.contains("limit"), "{error}");
 }
 
 #[test]

@@ -1,0 +1,98 @@
+{{/* The argument of the templates `labels` and `pod` has the keys `root` and `component`. */}}
+{{- define "ordercast.labels" -}}
+app.kubernetes.io/name: ordercast
+app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
+app.kubernetes.io/component: {{ .component }}
+{{- end }}
+
+{{- define "ordercast.image" -}}
+image: {{ printf "%s:%s" .Values.image.repository (.Values.image.tag | default .Chart.AppVersion) | quote }}
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+{{- end }}
+
+{{- define "ordercast.socketDirectory" -}}
+{{ .Values.nonVoters.socketDirectory | default (printf "/run/ordercast-%s-%s" .Release.Namespace .Release.Name) }}
+{{- end }}
+
+{{- define "ordercast.config" -}}
+{{- $voters := printf "%s-voter" .Release.Name -}}
+key_file = "/etc/ordercast-key/cluster.key"
+socket_path = "/run/ordercast/ordercast.sock"
+metrics_address = "{{ .Values.metricsIp }}:9813"
+ring_size = {{ min .Values.voters.count 9 }}
+replica_eligible = {{ .Values.nonVoters.replicaEligible }}
+hosts = [
+{{- range $index := until (int .Values.voters.count) }}
+    { name = "{{ $voters }}-{{ $index }}", address = "{{ $voters }}-{{ $index }}.{{ $voters }}.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}" },
+{{- end }}
+]
+{{ .Values.settings }}
+{{- end }}
+
+{{/* A pod template. The caller can append keys of `spec`. */}}
+{{- define "ordercast.pod" -}}
+{{- $values := .root.Values }}
+{{- $isVoter := eq .component "voter" }}
+{{- $componentValues := ternary $values.voters $values.nonVoters $isVoter -}}
+metadata:
+  labels: {{- include "ordercast.labels" . | nindent 4 }}
+  annotations:
+    checksum/files: {{ print (include "ordercast.config" .root) $values.key | sha256sum | quote }}
+    prometheus.io/scrape: "true"
+    prometheus.io/port: "9813"
+spec:
+  automountServiceAccountToken: false
+  enableServiceLinks: false
+  imagePullSecrets: {{ toJson $values.imagePullSecrets }}
+  priorityClassName: {{ $values.priorityClassName | quote }}
+  terminationGracePeriodSeconds: {{ $values.terminationGracePeriodSeconds }}
+  nodeSelector: {{ toJson $componentValues.nodeSelector }}
+  tolerations: {{ toJson $componentValues.tolerations }}
+  securityContext:
+    runAsNonRoot: true
+    runAsUser: 65532
+    runAsGroup: 65532
+    fsGroup: 65532
+    seccompProfile: { type: RuntimeDefault }
+  containers:
+    - name: daemon
+      {{- include "ordercast.image" .root | nindent 6 }}
+      args: [daemon, --config, /etc/ordercast/ordercast.toml]
+      env:
+        - name: ORDERCAST_DAEMON_NAME
+          valueFrom: { fieldRef: { fieldPath: {{ ternary "metadata.name" "spec.nodeName" $isVoter }} } }
+        {{- if not $isVoter }}
+        - name: ORDERCAST_DAEMON_ADDRESS
+          valueFrom: { fieldRef: { fieldPath: status.podIP } }
+        {{- end }}
+        - name: ORDERCAST_FAILURE_DOMAIN
+          valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+      ports:
+        - { name: ordercast, containerPort: 4813, protocol: UDP }
+        - { name: metrics, containerPort: 9813 }
+      {{- /* Only readiness depends on a quorum, which a restart cannot restore. A start can wait 75 s for DNS. */}}
+      startupProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 1, failureThreshold: 120 }
+      livenessProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6 }
+      readinessProbe: { httpGet: { path: /healthz, port: metrics }, periodSeconds: 1, failureThreshold: 3 }
+      resources: {{ toJson $componentValues.resources }}
+      securityContext:
+        allowPrivilegeEscalation: false
+        readOnlyRootFilesystem: true
+        capabilities: { drop: [ALL] }
+      volumeMounts:
+        - { name: config, mountPath: /etc/ordercast, readOnly: true }
+        - { name: key, mountPath: /etc/ordercast-key, readOnly: true }
+        - { name: socket, mountPath: /run/ordercast }
+  volumes:
+    - name: config
+      configMap: { name: {{ .root.Release.Name }}-config }
+    - name: key
+      secret: { secretName: {{ $values.keySecretName | default (printf "%s-key" .root.Release.Name) | quote }}, defaultMode: 288 } # 0440
+    - name: socket
+      {{- if $isVoter }}
+      {{- /* The file of its last generation must not outlast the pod, whose successor can run on another node. */}}
+      emptyDir: { medium: Memory }
+      {{- else }}
+      hostPath: { path: {{ include "ordercast.socketDirectory" .root | quote }}, type: DirectoryOrCreate }
+      {{- end }}
+{{- end }}

@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Usage: check_chart.py IMAGE_ARCHIVE
+
+Installs and updates the chart with a real control plane, and runs its daemons and two clients from the image.
+It needs root, Helm, etcd, the Kubernetes servers, umoci, OpenSSL and iproute2. All of it runs in private namespaces.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from pathlib import Path
+
+from control_plane import ControlPlane, wait_until
+from nodes import NAMESPACE_PATH, Image, Nodes, Pod, run_script
+
+CHART = Path(__file__).resolve().parent.parent / "ordercast"
+ZONES_BY_NODE = {f"node-{index}": f"zone-{index % 3}" for index in range(3)}
+WORKLOAD_PATHS = [
+    f"/apis/apps/v1/namespaces/default/{path}" for path in ["statefulsets/test-voter", "daemonsets/test-non-voter"]
+]
+VOTER_COUNT, FOLLOWER_COUNT = 5, 2
+DAEMON_COUNT = VOTER_COUNT + len(ZONES_BY_NODE)
+
+
+def assert_failure(result: subprocess.CompletedProcess[str], expected_text: str) -> None:
+    assert result.returncode != 0, f"{result.args} has succeeded"
+    assert expected_text in result.stderr, result.stderr
+
+
+class ChartCheck:
+    def __init__(self, archive_path: Path, directory: Path) -> None:
+        self.image, self.key_path = Image(archive_path, directory / "image"), directory / "cluster.key"
+        self.api = ControlPlane(directory)
+        for name, zone in ZONES_BY_NODE.items():
+            self.api.add_node(name, zone)
+        self.nodes = Nodes(self.api, self.image, directory)
+        subprocess.run(
+            [self.image.root / "usr/bin/ordercast", "keygen", self.key_path], check=True, capture_output=True
+        )
+
+    def run_upgrade(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        values = [f"--set-file=key={self.key_path}", "--set=voters.minReadySeconds=2,nonVoters.minReadySeconds=2"]
+        return self.api.run_helm("upgrade", "--install", "test", CHART, *values, *arguments)
+
+    def list_daemon_pods(self) -> list[Pod]:
+        pods = list(self.nodes.pods_by_uid.values())
+        return [pod for pod in pods if pod.name.startswith("test-") and not pod.is_deleted.is_set()]
+
+    def run_command(self, pod: Pod, *arguments: str) -> str:
+        socket_path = os.path.relpath(pod.volumes["socket"] / "ordercast.sock")
+        command = [self.image.root / "usr/bin/ordercast", *arguments, "--socket", socket_path]
+        return subprocess.check_output(command, text=True)
+
+    def deploy_settings(self, settings: str) -> None:
+        """Returns once every pod has been replaced, and the cluster is complete."""
+        previous_pods = self.list_daemon_pods()
+        result = self.run_upgrade(f"--set-literal=settings=replica_count = {VOTER_COUNT + FOLLOWER_COUNT}\n{settings}")
+        assert (result.returncode, result.stderr) == (0, ""), result.stderr
+        self.wait_for_replacement(previous_pods)
+
+    def wait_for_replacement(self, previous_pods: list[Pod]) -> None:
+        def is_complete() -> bool:
+            return sum(pod.is_ready and pod not in previous_pods for pod in self.list_daemon_pods()) == DAEMON_COUNT
+
+        def count_available_pods() -> int:
+            voters, non_voters = (self.api.send_request("GET", path)["status"] for path in WORKLOAD_PATHS)
+            return voters["availableReplicas"] + non_voters.get("numberAvailable", 0)
+
+        wait_until("the readiness of every new pod", is_complete)
+        # An update replaces the pods that are not yet available at once.
+        wait_until("the availability of every pod", lambda: count_available_pods() == DAEMON_COUNT)
+        self.run_command(self.list_daemon_pods()[0], "wait", f"--daemons={DAEMON_COUNT}")
+
+    def list_statuses(self) -> list[dict]:
+        return [json.loads(self.run_command(pod, "status", "--json")) for pod in self.list_daemon_pods()]
+
+    def check_dockerfile(self) -> None:
+        lines = (CHART.parent.parent / "container/Dockerfile").read_text().split("FROM scratch\n")[1].splitlines()
+        config = self.image.config
+        assert lines[1:] == [
+            f"USER {config['User']}",
+            *(f"ENV {variable}" for variable in config["Env"]),
+            f"EXPOSE {' '.join(config['ExposedPorts'])}",
+            f"ENTRYPOINT {json.dumps(config['Entrypoint'])}",
+            f"CMD {json.dumps(config['Cmd'])}",
+        ], f"the Dockerfile differs from the image's {config}"
+
+    def check_invalid_values(self) -> None:
+        result = self.api.run_helm("lint", "--strict", CHART, "--set=keySecretName=existing")
+        assert result.returncode == 0, result.stdout
+        for value, expected_text in [
+            ("key=", "keySecretName"),
+            ("voters.count=2", "count"),
+            ("voter.count=5", "voter"),
+        ]:
+            assert_failure(
+                self.api.run_helm("install", "test", CHART, "--set=key=text", f"--set={value}"), expected_text
+            )
+
+    def check_cold_start(self) -> None:
+        self.deploy_settings("")
+        for pod, status in zip(self.list_daemon_pods(), self.list_statuses(), strict=True):
+            assert status["failure_domain"] == ZONES_BY_NODE[pod.spec["nodeName"]], status
+            assert status["name"] == (pod.name if "-non-voter" not in pod.name else pod.spec["nodeName"]), status
+            assert "Uid:\t65532\t" in Path(f"/proc/{pod.get_process_id()}/status").read_text()
+            assert pod.run_probe("livenessProbe")
+        voter_nodes = [pod.spec["nodeName"] for pod in self.list_daemon_pods() if "-non-voter" not in pod.name]
+        assert max(map(voter_nodes.count, ZONES_BY_NODE)) == 2, f"the voters are on {voter_nodes}"
+        wait_until(
+            "the followers",
+            lambda: [status["role"] for status in self.list_statuses()].count("replica") == FOLLOWER_COUNT,
+        )
+
+    def start_client(self, name: str, node_name: str, *arguments: str) -> Pod:
+        mount = {"name": "ordercast", "mountPath": "/run/ordercast", "readOnly": True}
+        spec = {
+            "nodeName": node_name,
+            "securityContext": {"runAsUser": 1000, "runAsGroup": 1000, "supplementalGroups": [65532]},
+            "containers": [{"name": name, "image": self.image.name, "args": arguments, "volumeMounts": [mount]}],
+            "volumes": [
+                {"name": "ordercast", "hostPath": {"path": "/run/ordercast-default-test", "type": "Directory"}}
+            ],
+        }
+        self.api.send_request("POST", f"{NAMESPACE_PATH}/pods", {"metadata": {"name": name}, "spec": spec})
+        return wait_until(f"the pod {name}", lambda: (pod := self.nodes.find_pod(name)) and pod.is_ready and pod)
+
+    def replace_crashed_pod(self, node_name: str) -> None:
+        [pod] = [
+            pod for pod in self.list_daemon_pods() if "-non-voter" in pod.name and pod.spec["nodeName"] == node_name
+        ]
+        pod.is_crash_expected = True
+        os.kill(pod.get_process_id(), signal.SIGKILL)
+        pod.is_deleted.set()
+        self.wait_for_replacement([])
+
+    def check_generation_survives_an_update_and_a_crash(self) -> None:
+        [generation] = {status["generation"] for status in self.list_statuses()}
+        # With this timeout, only the proof of its predecessor's end admits the replacement of the crashed pod.
+        self.deploy_settings("removal_timeout_ms = 600000")
+        self.replace_crashed_pod("node-0")
+        assert {status["generation"] for status in self.list_statuses()} == {generation}
+        listener = self.start_client("listener", "node-0", "listen", "group")
+        wait_until("the listener's join", (listener.directory / "stdout").read_text)
+
+    def check_fixed_voter_count(self) -> None:
+        assert_failure(self.run_upgrade("--set=voters.count=7"), f"expected {VOTER_COUNT}")
+
+
+def exit_with_logs(directory: Path, error: BaseException | None) -> None:
+    """The end of process 1 also ends every process that the check has started."""
+    for path in sorted(directory.glob("**/*.log")):
+        print(f"--- {path.relative_to(directory)}", *path.read_text().splitlines()[-12:], sep="\n", file=sys.stderr)
+    traceback.print_exception(error)
+    os._exit(1)
+
+
+def run_checks(archive_path: Path) -> None:
+    run_script("ip link set lo up; mount -t tmpfs tmpfs /run")
+    directory = Path(tempfile.mkdtemp(dir="/run"))
+    os.chdir(directory)
+    threading.excepthook = lambda arguments: exit_with_logs(directory, arguments.exc_value)
+    sys.excepthook = lambda _type, error, _traceback: exit_with_logs(directory, error)
+    start_time, check = time.monotonic(), ChartCheck(archive_path, directory)
+    for name in filter(lambda name: name.startswith("check_"), vars(ChartCheck)):
+        getattr(check, name)()
+        print(f"passed {name}, at {time.monotonic() - start_time:.0f} s", flush=True)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    if os.getpid() != 1:
+        options = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *options, sys.executable, "-B", *sys.argv])
+    run_checks(Path(sys.argv[1]).resolve())
