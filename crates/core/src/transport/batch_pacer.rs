@@ -15,7 +15,9 @@ use crate::transport::context::Context;
 const BUDGET_SPACING: Duration = Duration::from_micros(333);
 /// The excess over the budget, divided by this, limits the base interval.
 const EXCESS_PER_INTERVAL: u32 = 16;
-const MAX_BASE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BASE_INTERVAL: Duration = Duration::from_millis(4);
+/// Below this base interval, a daemon has the capacity for each ping.
+const MIN_PACED_INTERVAL: Duration = Duration::from_millis(1);
 /// The queueing delay of a round trip between hosts that have idle CPUs.
 const NORMAL_QUEUEING_DELAY: Duration = Duration::from_micros(100);
 const PERCENTILE_STEP: Duration = Duration::from_micros(2);
@@ -69,6 +71,12 @@ impl BatchPacer {
 }
 
 impl Context<'_> {
+    /// Whether this daemon's paths have a queue, and it exceeds its budget despite the intervals that this causes.
+    pub fn exceeds_batch_budget(&self) -> bool {
+        self.batch_pacer.base_interval >= MIN_PACED_INTERVAL
+            && self.batch_pacer.budget_clock - self.now > EXCESS_PER_INTERVAL * MAX_BASE_INTERVAL * 3 / 4
+    }
+
     /// The interval of a step that takes `batch_cost` batches to pass on all of its messages, with the answers.
     /// The square root minimizes the sum of all steps' waits for a given total of batches.
     #[inline]

@@ -32,6 +32,9 @@ const MIN_MEDIAN_LOSS_PERMILLE: u16 = 80;
 const MIN_RECENT_ROUND_COUNT: usize = 5;
 /// Each ordered item allows one round, up to this many in advance, so that little traffic causes few pings.
 const MAX_CREDIT: u64 = 20;
+/// While the budget of batches is exceeded and no ping is lost, one ping stands for this many rounds. Otherwise pings would be an eighth
+/// of a follower's batches. A mean delay needs fewer samples than a loss of a few percent.
+const ROUNDS_PER_SPARSE_PING: u32 = 3;
 /// A lossy link can spare small datagrams, so a ping fills one. Jumbo frames would cost too much bandwidth.
 const MAX_PING_BYTES: usize = 1500;
 
@@ -95,6 +98,10 @@ impl PeerSamples {
         })
     }
 
+    fn has_loss(&self, now: Time, timeout: Duration) -> bool {
+        self.iterate_delays(now, Time(0), timeout).any(|delay| delay.is_none())
+    }
+
     fn compute_lateness(&self, now: Time, timeout: Duration, ignored_count: usize) -> Lateness {
         let (delays, losses): (Vec<_>, Vec<_>) = (self.iterate_delays(now, Time(0), timeout))
             .map(|delay| delay.map_or((0, 1000), |delay| (delay.as_micros().min(10_000_000) as u32, 0)))
@@ -115,6 +122,8 @@ pub(crate) struct LatenessMeter {
     /// Present while traffic or a stall calls for a round.
     due_at: Option<Time>,
     credit: u64,
+    /// Whether the next ping stands for [`ROUNDS_PER_SPARSE_PING`] rounds.
+    is_sparse: bool,
     /// The sequencer's position at the last poll.
     position: u64,
     /// The time of the last report, and the bytes that had been sent by then.
@@ -152,12 +161,11 @@ impl LatenessMeter {
         self.credit = self.credit.saturating_add(item_count).min(MAX_CREDIT);
         // A large ring has many members on each host, and rotates slowly.
         let interval = context.get_duration(Timeouts::PING_INTERVAL) * ring.get_member_count().div_ceil(16) as u32;
-        if self.credit > 0
-            || has_feed_gap
+        let is_stalled = has_feed_gap
             || (ring.index.is_some()
-                && context.check_deadline(ring.progress_at + context.get_duration(Timeouts::LATE_TOKEN)))
-        {
-            self.due_at.get_or_insert(now.max(self.sent_at + interval));
+                && context.check_deadline(ring.progress_at + context.get_duration(Timeouts::LATE_TOKEN)));
+        if self.credit > 0 || is_stalled {
+            self.due_at.get_or_insert(now.max(self.sent_at + self.count_rounds_per_ping() * interval));
         }
         let due_at = self.due_at.unwrap_or(self.sent_at + context.get_duration(Timeouts::IDLE_PING_INTERVAL));
         if due_at > now {
@@ -167,13 +175,19 @@ impl LatenessMeter {
         self.select_peers(context, sequencer);
         (self.number, self.sent_at, self.credit) = (self.number + 1, now, self.credit.saturating_sub(1));
         let first_due_at = self.due_at.take().unwrap_or(now);
-        let due_times = (0..IGNORED_ROUND_COUNT as u32).map(|index| first_due_at + index * interval);
+        let shared_count = self.count_rounds_per_ping() - 1;
+        let due_times =
+            (0..IGNORED_ROUND_COUNT as u32).map(|index| first_due_at + index.saturating_sub(shared_count) * interval);
         let samples = due_times.take_while(|&due_at| due_at <= now);
         let samples = samples.map(|due_at| Sample { number: self.number, due_at, replied_at: None });
         for peer in &mut self.peers {
             peer.samples.extend(samples.clone());
             peer.samples.drain(..peer.samples.len().saturating_sub(WINDOW_ROUND_COUNT));
         }
+        let timeout = context.get_duration(Timeouts::LATE_PING);
+        self.is_sparse =
+            !is_stalled && context.exceeds_batch_budget() && !self.peers.iter().any(|peer| peer.has_loss(now, timeout));
+        let interval = self.count_rounds_per_ping() * interval;
         self.due_at = (self.credit > 0).then_some(now + interval);
         context.wake_at(context.now + interval);
         true
@@ -185,6 +199,10 @@ impl LatenessMeter {
         let ping = Control::build_padded(get_ping_bytes(context), build_ping);
         let destinations = Vec::from_iter(self.peers.iter().map(|each| each.peer.address));
         context.broadcast_control(&destinations, &ping);
+    }
+
+    fn count_rounds_per_ping(&self) -> u32 {
+        if self.is_sparse { ROUNDS_PER_SPARSE_PING } else { 1 }
     }
 
     /// Replaces the peers that are no longer replicas. A ping within one host would pass no link.

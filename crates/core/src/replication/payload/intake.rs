@@ -56,6 +56,15 @@ pub(crate) struct Intake {
     meter: IntakeMeter,
 }
 
+/// Returns the argument of [`Context::get_batch_interval`] for an intake that serves `origin_count` daemons.
+///
+/// Each copy takes a batch, a share of the pushes and an answer. An intake with fewer daemons than the mean, such as that of
+/// a ring member, delays fewer messages for the same saving.
+fn compute_batch_cost(context: &Context, sequencer: &Sequencer, origin_count: usize) -> usize {
+    let mean_count = context.config.hosts.len() / sequencer.replicas.all.count_slots().max(1) as usize;
+    3 * context.config.settings.commit_copies * mean_count.max(origin_count) / origin_count.max(1)
+}
+
 impl Intake {
     /// Whether no record is on its way through the intake.
     pub fn is_empty(&self) -> bool {
@@ -177,12 +186,19 @@ impl Intake {
         let large = submissions.iter().filter(|submission| submission.records.len() > MAX_SHARED_MESSAGE_BYTES);
         let large_origins = Vec::from_iter(large.map(Submission::get_origin));
         let large = Vec::from_iter(submissions.extract_if(.., |each| large_origins.contains(&each.get_origin())));
-        [submissions, large].into_iter().for_each(|submissions| self.send_batch(context, peers, submissions));
+        let batch_cost = compute_batch_cost(context, sequencer, streams.as_slice().len());
+        [submissions, large].into_iter().for_each(|each| self.send_batch(context, peers, each, batch_cost));
         // Joins are small, so their bytes alone would admit seconds of the sequencers' work.
         self.unordered.back_mut().into_iter().for_each(|batch| batch.byte_count += delivery_bytes);
     }
 
-    fn send_batch(&mut self, context: &mut Context, peers: &mut Peers, submissions: Vec<Submission>) {
+    fn send_batch(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        submissions: Vec<Submission>,
+        batch_cost: usize,
+    ) {
         let Some(&Submission { last_record, .. }) = submissions.last() else { return };
         let now = context.now;
         let batch = Batch::send_submissions(context, peers, &mut self.backups, self.batch_count, submissions);
@@ -190,8 +206,7 @@ impl Intake {
         self.batch_count += 1;
         self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
         if batch.is_awaiting_backups() && byte_count < MAX_BATCH_BYTES / 2 {
-            // Each further copy takes a batch, a share of the pushes and an answer.
-            self.next_batch_at = now + context.get_batch_interval(3 * context.config.settings.commit_copies);
+            self.next_batch_at = now + context.get_batch_interval(batch_cost);
         }
         self.batches.push_back(batch);
     }

@@ -284,8 +284,11 @@ impl Channel {
 
     fn schedule_ack(&mut self, now: Time) {
         let delay = get_ack_delay(self.pacing_us);
+        // A paced feed receives that much with each entry, and its feeder's window grows to cover the delay.
+        let max_unacked_bytes =
+            if self.kind == Kind::FeedUp && self.pacing_us > 0 { FULL_BATCH_BYTES } else { MAX_UNACKED_BYTES };
         let is_delayed = (self.kind == Kind::StreamDown || is_between_replicas(self.kind))
-            && self.receiver.received_offset - self.acked_offset < MAX_UNACKED_BYTES;
+            && self.receiver.received_offset - self.acked_offset < max_unacked_bytes;
         self.ack_at = self.ack_at.min(if is_delayed { now + delay } else { now });
     }
 
