@@ -11,7 +11,7 @@ from pathlib import Path
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
 BACKLOG_FEATURES = frozenset({"backlog_file", "spare_descriptor", "private_descriptor_table"})
-FEATURES = BACKLOG_FEATURES | {"socket", "shared_memory", "cursors", "elections", "read_ahead"}
+FEATURES = BACKLOG_FEATURES | {"socket", "shared_memory", "cursors", "elections", "read_ahead", "resumption"}
 
 
 @dataclass(frozen=True)
@@ -39,7 +39,8 @@ MANIFESTS = [
 def collect_features() -> dict[str, frozenset[str]]:
     """Returns the features of each implementation whose tools are installed."""
     features = {
-        name: BACKLOG_FEATURES | ({"elections", "shared_memory" if "shared-memory" in name else "socket"})
+        name: BACKLOG_FEATURES
+        | ({"cursors", "elections", "resumption", "shared_memory" if "shared-memory" in name else "socket"})
         for name in (
             "rust-shared-memory",
             "rust-socket",

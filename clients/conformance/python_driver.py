@@ -19,6 +19,12 @@ EVENT_TYPES: dict[type, str] = {
     ordercast.View: "view",
     ordercast.JoinRefused: "join_refused",
     ordercast.TailMarker: "tail_marker",
+    ordercast.Subscribed: "subscribed",
+    ordercast.Unsubscribed: "unsubscribed",
+    ordercast.SubscriptionRefused: "subscription_refused",
+    ordercast.Progress: "progress",
+    ordercast.HistoryUnavailable: "history_unavailable",
+    ordercast.OutcomeUnknown: "outcome_unknown",
     ordercast.Connected: "connected",
     ordercast.ConnectionLost: "connection_lost",
     ordercast.ConnectFailed: "connect_failed",
@@ -34,6 +40,7 @@ ERROR_NAMES: dict[type[Exception], str] = {
     ordercast.DaemonSilentError: "daemon_silent",
     ordercast.ClosingError: "closing",
     ordercast.NotConnectedError: "not_connected",
+    ordercast.OutcomeUnknownError: "outcome_unknown",
     ordercast.ConnectError: "connect",
     TimeoutError: "timeout",
     ValueError: "invalid_argument",
@@ -44,9 +51,13 @@ def convert_to_json(value: object) -> object:
     if isinstance(value, ordercast.Member):
         return {**value._asdict(), "direct_address": value.direct_address}
     if isinstance(value, ordercast.ReconnectingEvent):
-        names: tuple[str, ...] = value.__match_args__
+        names = [*value.__match_args__, *(name for name in ("cursor", "is_replayed") if hasattr(value, name))]
         fields = {name: convert_to_json(getattr(value, name)) for name in names}
         return {"type": EVENT_TYPES[type(value)], **fields}
+    if isinstance(value, ordercast.Cursor):
+        return str(value)
+    if isinstance(value, ordercast.Prefix):
+        return vars(value)
     if isinstance(value, Exception):
         return format_error(value)
     if isinstance(value, list | tuple | range):
@@ -57,7 +68,7 @@ def convert_to_json(value: object) -> object:
 
 
 def format_error(error: Exception) -> dict[str, object]:
-    reason = convert_to_json(getattr(error, "reason", None))
+    reason = convert_to_json(getattr(error, "reason", getattr(error, "unknown_sends", None)))
     return {"error": ERROR_NAMES.get(type(error), "other"), "reason": reason, "message": str(error)}
 
 
@@ -84,6 +95,12 @@ async def run_commands(connect: Any, reconnecting_class: Any) -> None:
         if command == "send":
             arguments["payload"] = bytes.fromhex(arguments["payload"])
             arguments["service"] = ordercast.Service[arguments["service"].upper()]
+        elif command == "subscribe":
+            arguments["after"] = None if (start := arguments.pop("start")) == "now" else start
+            targets = arguments["targets"]
+            arguments["targets"] = [each if isinstance(each, str) else ordercast.Prefix(**each) for each in targets]
+        elif command == "unsubscribe":
+            arguments["prefix"] = ordercast.Prefix(**arguments["prefix"])
         try:
             if command == "connect":
                 connection = await resolve_result(connect(**arguments))

@@ -124,13 +124,15 @@ class Client:
             raise ClientError(reply)
         return reply["result"]
 
-    def connect(self, socket_path, name=None, receive_own_messages=True, receive_limit_bytes=None, command="connect"):
+    def connect(
+        self, socket_path, name=None, receive_own_messages=True, receive_limit_bytes=None, command="connect", **extra
+    ):
         options = {
             "name": name,
             "receive_own_messages": receive_own_messages,
             "receive_limit_bytes": receive_limit_bytes,
         }
-        self.member = self.run_command(command, socket_path=socket_path, **options)
+        self.member = self.run_command(command, socket_path=socket_path, **options, **extra)
 
     def send(self, groups, payload, service="agreed", timeout=TIMEOUT):
         return self.run_command("send", groups=groups, payload=payload.hex(), service=service, timeout=timeout)

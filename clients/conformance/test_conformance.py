@@ -52,6 +52,7 @@ def test_message_has_sender_service_groups_and_payload(start_cluster, connect_cl
         assert message["position"] > position
         position = message.pop("position")
         message.pop("cursor", None)
+        assert not message.pop("is_replayed", False)
         assert message == {
             "type": "message",
             "sender": sender.member,

@@ -185,6 +185,9 @@ fn observe_event(monitor: &mut Monitor, observer: &mut Observer, event: EventRef
             }
         }
         EventRef::TailMarker => monitor.check_tail_marker()?,
+        EventRef::Subscription(_) | EventRef::Outcome(_) => {
+            return Err(build_violation!(Liveness, "a client without a subscription received {event:?}"));
+        }
         EventRef::JoinRefused { group, reason } => {
             return Err(build_violation!(Liveness, "the join of {group:?} was refused: {reason}"));
         }

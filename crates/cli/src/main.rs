@@ -1,6 +1,7 @@
 //! The `ordercast` command. Each subcommand has a module, or forwards to the crate that implements it.
 
 mod allocator;
+mod client;
 mod clients;
 mod cluster_groups;
 mod config;

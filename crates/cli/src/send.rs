@@ -3,13 +3,15 @@
 use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io::{self, BufReader, IsTerminal, Read};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use nix::poll::{PollFd, PollFlags, poll};
-use ordercast::{ConnectOptions, Connection, Error, Service};
+use ordercast::{ConnectOptions, Error, ReconnectingEvent, Service};
 
+use crate::client::{Client, warn_about_reconnection};
 use crate::lines::LineReader;
 use crate::output::write_diagnostic;
 use crate::socket::ConnectArgs;
@@ -75,7 +77,7 @@ pub fn run_send(args: SendArgs) -> anyhow::Result<()> {
 }
 
 struct Sender {
-    connection: Connection,
+    connection: Client,
     service: Service,
     groups: Vec<String>,
     timeout: Option<Duration>,
@@ -116,7 +118,7 @@ impl Sender {
         self.wait_for_request(|sender, timeout| {
             // Without this, an input that never ends would hide a denial.
             sender.receive_error.take().map_or(Ok(()), Err)?;
-            sender.connection.send_blocking(sender.service, &sender.groups, payload, Some(timeout))
+            sender.connection.send_message(sender.service, &sender.groups, payload, timeout)
         })?;
         self.accepted_count += 1;
         Ok(())
@@ -125,15 +127,25 @@ impl Sender {
     fn flush_messages(&mut self) -> anyhow::Result<()> {
         self.wait_for_request(|sender, timeout| {
             // The end of the connection is no failure if every message is ordered.
-            sender.receive_error.take_if(|error| matches!(error, Error::SendDenied { .. })).map_or(Ok(()), Err)?;
-            sender.connection.flush(Some(timeout))
+            let is_resuming = matches!(sender.connection, Client::Resuming(_));
+            sender
+                .receive_error
+                .take_if(|error| is_resuming || matches!(error, Error::SendDenied { .. }))
+                .map_or(Ok(()), Err)?;
+            sender.connection.flush_requests(timeout)
         })
     }
 
     fn discard_events(&mut self) {
         while self.receive_error.is_none() {
-            match self.connection.try_receive_ref() {
-                Ok(Some(_)) => {}
+            let result = match &mut self.connection {
+                Client::Plain(connection) => connection.try_receive_ref().map(|event| event.map(drop)),
+                Client::Resuming(connection) => {
+                    connection.try_receive().and_then(|event| event.map(handle_event).transpose())
+                }
+            };
+            match result {
+                Ok(Some(())) => {}
                 Ok(None) => break,
                 Err(error) => self.receive_error = Some(error),
             }
@@ -157,11 +169,23 @@ impl Sender {
 
     /// Adds the outcome of the input to `error`, and replaces `Error::Closing` and `Error::SendsDenied` with their causes.
     fn explain_error(&mut self, mut error: Error) -> anyhow::Error {
-        while matches!(error, Error::Closing | Error::SendsDenied { .. }) {
-            error = self.connection.receive_ref(self.timeout).err().unwrap_or(error);
+        while let (Client::Plain(connection), Error::Closing | Error::SendsDenied { .. }) =
+            (&mut self.connection, &error)
+        {
+            error = connection.receive_ref(self.timeout).err().unwrap_or(error);
         }
         let outcome = match (self.accepted_count, &error) {
-            (_, Error::SendDenied { send_index, .. }) => format!("line {} reached no group", send_index + 1),
+            (_, Error::SendDenied { send_index, .. }) if matches!(self.connection, Client::Plain(_)) => {
+                format!("line {} reached no group", send_index + 1)
+            }
+            (_, Error::SendDenied { .. } | Error::SendsDenied { .. }) => "some lines reached no group".to_owned(),
+            (_, Error::OutcomeUnknown { unknown_sends: Range { start, end } }) => {
+                return anyhow!(
+                    "the cluster has no record of the previous connection: the first {start} lines are ordered, \
+                     so is a prefix of the lines {} to {end}, and no later line was sent",
+                    start + 1
+                );
+            }
             (0, _) => "no line was sent".to_owned(),
             (count, Error::Timeout) => {
                 format!("the first {count} lines can still be ordered, and no later line was sent")
@@ -170,6 +194,17 @@ impl Sender {
         };
         anyhow::Error::new(error).context(outcome)
     }
+}
+
+fn handle_event(event: ReconnectingEvent) -> Result<(), Error> {
+    match event {
+        ReconnectingEvent::OutcomeUnknown { unknown_sends } => return Err(Error::OutcomeUnknown { unknown_sends }),
+        ReconnectingEvent::ConnectionLost { cause, .. } | ReconnectingEvent::ConnectFailed { cause } => {
+            warn_about_reconnection(&cause)
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -196,7 +231,8 @@ mod tests {
             }
             stream
         });
-        let connection = ConnectOptions::new().transport(Transport::Socket).connect(socket_path).unwrap();
+        let connection =
+            Client::Plain(ConnectOptions::new().transport(Transport::Socket).connect(socket_path).unwrap());
         let _daemon_stream = daemon.join().unwrap();
         let (service, groups) = (Service::Agreed, Vec::new());
         let mut sender = Sender { connection, service, groups, timeout: None, accepted_count: 1, receive_error: None };

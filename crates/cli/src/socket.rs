@@ -6,10 +6,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use ordercast::{ConnectOptions, Connection};
+use ordercast::{ConnectOptions, ReconnectingConnection};
 use ordercast_daemon::admin::{
     self, ClientStatus, GroupStatus, Metrics, Query, Reply, StatusReport, SurveyEntry, Topic,
 };
+
+use crate::client::Client;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,15 +64,21 @@ pub struct ConnectArgs {
     /// The client name that other members see [default: a unique name]
     #[arg(long)]
     name: Option<String>,
+    /// Wait for the daemon, and continue through its restart or crash, with every message exactly once
+    #[arg(long)]
+    reconnect: bool,
 }
 
 impl ConnectArgs {
-    pub fn connect_client(&self, options: ConnectOptions) -> Result<Connection, ordercast::Error> {
+    pub fn connect_client(&self, options: ConnectOptions) -> Result<Client, ordercast::Error> {
         let mut options = options.track_views(false);
         if let Some(name) = &self.name {
             options = options.name(name);
         }
-        options.connect(&self.daemon.socket)
+        match self.reconnect {
+            true => ReconnectingConnection::new(&self.daemon.socket, options.resume(true)).map(Client::Resuming),
+            false => options.connect(&self.daemon.socket).map(Client::Plain),
+        }
     }
 }
 

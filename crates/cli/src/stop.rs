@@ -7,8 +7,8 @@ use ordercast::limits::DAEMON_GROUP;
 use ordercast::{Connection, Error, Event, NoticeReason, ViewCause};
 use ordercast_daemon::admin::State;
 
+use crate::client::retry_refusals;
 use crate::escape::join_names;
-use crate::listen::join_group;
 use crate::output::{VariantName, write_diagnostic};
 use crate::socket::SocketArgs;
 use crate::wait::POLL_INTERVAL;
@@ -29,7 +29,7 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     // The notice of this connection states the outcome, and its views name the daemons that fail meanwhile.
     let mut connection = Connection::connect(&daemon.socket)?;
     daemon.allow_daemon_group(connection.get_connection_id())?;
-    join_group(&mut connection, DAEMON_GROUP)?;
+    retry_refusals(&mut connection, |connection| connection.join(DAEMON_GROUP))?;
     daemon.request_cluster_stop()?;
     if !report.absent_hosts.is_empty() {
         let names = join_names(&report.absent_hosts);

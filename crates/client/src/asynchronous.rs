@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::fork::ProcessSocket;
 use crate::handshake::register_client;
 use crate::registration::Registration;
-use crate::{ConnectOptions, Connection, Error, Event, EventRef, Result, Service, example};
+use crate::{ConnectOptions, Connection, Error, Event, EventRef, Prefix, Result, Service, Start, Target, example};
 
 /// A [`Connection`] whose waiting methods are `async`.
 ///
@@ -85,6 +85,24 @@ connection.leave("depot/7").await?;
 "#)]
     pub async fn leave(&mut self, group: &str) -> Result<()> {
         self.retry_refusals(|connection| connection.leave(group)).await
+    }
+
+    /// Like [`Connection::subscribe`], but waits until the request is accepted.
+    ///
+    #[doc = example!(async r#"
+connection.subscribe(Start::Now, &["depot/7".into(), Prefix::new("truck/").into()]).await?;
+"#)]
+    pub async fn subscribe(&mut self, start: Start, targets: &[Target]) -> Result<()> {
+        self.retry_refusals(|connection| connection.subscribe(start, targets)).await
+    }
+
+    /// Like [`Connection::unsubscribe`], but waits until the request is accepted.
+    ///
+    #[doc = example!(async r#"
+connection.unsubscribe(&Prefix::new("truck/")).await?;
+"#)]
+    pub async fn unsubscribe(&mut self, prefix: &Prefix) -> Result<()> {
+        self.retry_refusals(|connection| connection.unsubscribe(prefix)).await
     }
 
     /// Like [`Connection::wait_until_sendable`].

@@ -53,7 +53,7 @@ pub struct Channel {
     refused_count: u64,
     /// The denied sends that receives have reported, and those that a receive or a flush has.
     received_denial_count: u64,
-    reported_denial_count: u64,
+    pub reported_denial_count: u64,
     /// The limit that has caused the last received denial, unless the access rules have.
     pub exceeded_max_lease_ms: Option<u32>,
 }

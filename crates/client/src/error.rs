@@ -1,6 +1,7 @@
 //! The library's errors.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use ordercast_shm::queue::QueueError;
@@ -17,6 +18,9 @@ pub enum Refusal {
     DaemonBufferFull,
     #[error("the connection's unordered requests fill its send window")]
     SendWindowFull,
+    /// Only with [`resume`](crate::ConnectOptions::resume).
+    #[error("the next connection to the daemon is not ready")]
+    Reconnecting,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +43,8 @@ pub enum Error {
     #[error("{0}")]
     InvalidArgument(String),
     /// On [`Transport::Socket`](crate::Transport), the confirmation is behind unread events. On a reconnecting
-    /// connection, the request is behind repeated joins that wait for earlier views. Receive the events and retry.
+    /// connection, the request is behind repeated joins that wait for earlier views, or with `resume`, behind the events
+    /// that precede the outcome of earlier sends. Receive the events and retry.
     #[error("unread events exceed receive_limit_bytes: receive them before waiting for a confirmation")]
     ReceiveBufferFull,
     /// The request was not accepted. Receive the remaining events to obtain the error that ends the connection.
@@ -48,6 +53,10 @@ pub enum Error {
     /// A [`ReconnectingConnection`](crate::ReconnectingConnection) has no open connection. A request was not accepted.
     #[error("there is no connection to the daemon: receive until the next Connected event")]
     NotConnected,
+    /// From a request of a resuming connection, once, instead of the event: of the sends with these ids, a prefix is
+    /// delivered. The request itself was not accepted, and the connection stays usable.
+    #[error("the outcome of the sends with the ids {unknown_sends:?} is unknown, and a prefix of them is delivered")]
+    OutcomeUnknown { unknown_sends: Range<u64> },
     /// The daemon's notice. The connection has ended, and its events have no gap.
     #[error("the daemon ended the connection: {0}")]
     Disconnected(NoticeReason),

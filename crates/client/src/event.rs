@@ -1,10 +1,11 @@
 //! Events that own their data.
 
+use ordercast_wire::predecessor::OUTCOME_FRAME;
 use ordercast_wire::{DecodeError, event as borrowed};
 
-use crate::{EventRef, JoinRefusal, Service, ViewCause, example};
+use crate::{EventRef, HistoryGap, JoinRefusal, Prefix, Service, SubscriptionEvent, ViewCause, example};
 
-/// An item of a connection's event stream.
+/// An item of a connection's event stream. Only a connection that subscribes or resumes gets those after `TailMarker`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Message(Message),
@@ -16,6 +17,30 @@ pub enum Event {
     },
     /// The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
     TailMarker,
+    /// The connection gets the messages of `prefix` after `position`.
+    Subscribed {
+        position: u64,
+        prefix: Prefix,
+    },
+    /// It gets none of them after `position`.
+    Unsubscribed {
+        position: u64,
+        prefix: Prefix,
+    },
+    /// A subscription to `prefix` had no effect.
+    SubscriptionRefused {
+        prefix: Prefix,
+        reason: JoinRefusal,
+    },
+    /// The connection has had every event up to `position`. This ends a replay, and advances the cursor of idle groups.
+    Progress {
+        position: u64,
+        is_replaying: bool,
+    },
+    /// The replay has ended, and **messages can be missing** from here. The live events follow.
+    HistoryUnavailable {
+        reason: HistoryGap,
+    },
 }
 
 /// A delivered message.
@@ -28,6 +53,8 @@ pub struct Message {
     /// All destinations that the sender named.
     pub groups: Vec<String>,
     pub payload: Vec<u8>,
+    /// Whether it comes from the history.
+    pub is_replayed: bool,
 }
 
 /// A change of one group's membership. `(generation, position)` identifies it.
@@ -82,13 +109,16 @@ impl TryFrom<EventRef<'_>> for Event {
         let collect_members =
             |members: borrowed::Members| members.map(|member| member.map(Member::from)).collect::<Result<_, _>>();
         Ok(match event {
-            EventRef::Message(message) => Self::Message(Message {
-                position: message.position,
-                sender: message.sender.into(),
-                service: message.content.service,
-                groups: message.content.groups.map(str::to_owned).collect(),
-                payload: message.content.payload.to_vec(),
-            }),
+            EventRef::Message(message) | EventRef::Subscription(SubscriptionEvent::Replayed(message)) => {
+                Self::Message(Message {
+                    position: message.position,
+                    sender: message.sender.into(),
+                    service: message.content.service,
+                    groups: message.content.groups.map(str::to_owned).collect(),
+                    payload: message.content.payload.to_vec(),
+                    is_replayed: matches!(event, EventRef::Subscription(_)),
+                })
+            }
             EventRef::View(view) => Self::View(View {
                 position: view.position,
                 generation: view.generation,
@@ -99,6 +129,22 @@ impl TryFrom<EventRef<'_>> for Event {
             }),
             EventRef::JoinRefused { group, reason } => Self::JoinRefused { group: group.to_owned(), reason },
             EventRef::TailMarker => Self::TailMarker,
+            EventRef::Subscription(SubscriptionEvent::Subscription { position, is_subscribed, prefix }) => {
+                match is_subscribed {
+                    true => Self::Subscribed { position, prefix: prefix.into() },
+                    false => Self::Unsubscribed { position, prefix: prefix.into() },
+                }
+            }
+            EventRef::Subscription(SubscriptionEvent::SubscriptionRefused { reason, prefix }) => {
+                Self::SubscriptionRefused { prefix: prefix.into(), reason }
+            }
+            EventRef::Subscription(SubscriptionEvent::Progress { position, is_replaying }) => {
+                Self::Progress { position, is_replaying }
+            }
+            EventRef::Subscription(SubscriptionEvent::HistoryUnavailable(reason)) => {
+                Self::HistoryUnavailable { reason }
+            }
+            EventRef::Outcome(_) => return Err(DecodeError::UnexpectedFrame(OUTCOME_FRAME)),
         })
     }
 }

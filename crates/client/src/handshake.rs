@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use ordercast_wire::DecodeError;
 use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
-    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
+    Answer, Grant, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
 };
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
@@ -57,8 +57,8 @@ pub fn register_client(
         return Err(DecodeError::UnexpectedFrame(REPLY_FRAME).into());
     };
     let channel = Channel::new(exchange.stream, options.transport, exchange.descriptors, &welcome)?;
-    let generation = welcome.read_grant(&exchange.answer_frame).map_or(0, |grant| grant.generation);
-    Ok(Connection::new(channel, &welcome, generation, options.tracks_views))
+    let grant = welcome.read_grant(&exchange.answer_frame).unwrap_or(Grant { capabilities: 0, generation: 0 });
+    Ok(Connection::new(channel, &welcome, grant, options.tracks_views))
 }
 
 struct Exchange {

@@ -5,6 +5,7 @@
 //!
 //! A `Connection` never reconnects: after its last event, every receive returns the error that ended it.
 //! A [`ReconnectingConnection`] reconnects, reports what was missed, and takes part in leader elections.
+//! With [`ConnectOptions::resume`], it misses no message, and sends each exactly once.
 //!
 #![doc = example!(r#"
 use ordercast::{Connection, Event, Service};
@@ -33,7 +34,10 @@ mod reconnecting;
 mod refill;
 #[cfg(feature = "tokio")]
 mod registration;
+#[doc(hidden)]
+pub mod send_log;
 mod socket;
+mod target;
 mod views;
 #[doc(hidden)]
 pub mod waiter;
@@ -53,6 +57,8 @@ pub use ordercast_wire::handshake::{RejectReason, Transport};
 pub use ordercast_wire::limits;
 pub use ordercast_wire::request::Service;
 pub use ordercast_wire::session::{EventRef, JoinRefusal};
+pub use ordercast_wire::subscription::{HistoryGap, Start, SubscriptionEvent};
 #[cfg(feature = "tokio")]
 pub use reconnecting::AsyncReconnectingConnection;
 pub use reconnecting::{DEFAULT_LEASE, ReconnectingConnection, ReconnectingEvent};
+pub use target::{Prefix, Target};

@@ -37,6 +37,7 @@ pub struct ConnectOptions {
     pub(crate) receives_own_messages: bool,
     pub(crate) transport: Transport,
     pub(crate) tracks_views: bool,
+    pub(crate) resumes: bool,
     pub(crate) timeout: Duration,
     pub(crate) capabilities: u32,
 }
@@ -49,13 +50,15 @@ impl Default for ConnectOptions {
             receives_own_messages: true,
             transport: Transport::SharedMemory,
             tracks_views: true,
+            resumes: false,
             timeout: Duration::from_secs(10),
             capabilities: capability::DENIALS
                 | capability::GRANT
                 | capability::SINGLE_PROCESS
                 | capability::BACKLOG
                 | capability::BACKLOG_FILE
-                | capability::TAIL,
+                | capability::TAIL
+                | capability::SUBSCRIPTIONS,
         }
     }
 }
@@ -118,6 +121,19 @@ let connection = ConnectOptions::new().track_views(false).connect(socket_path)?;
 "#)]
     pub fn track_views(self, tracks_views: bool) -> Self {
         Self { tracks_views, ..self }
+    }
+
+    /// Sets whether a [`ReconnectingConnection`](crate::ReconnectingConnection) receives the messages that it has missed,
+    /// and sends its unordered ones again. Its requests then also connect, so it need not receive. The default is false.
+    ///
+    #[doc = example!(r#"
+let mut connection = ReconnectingConnection::new(socket_path, ConnectOptions::new().resume(true))?;
+connection.send_blocking(Service::Agreed, &["depot/7"], b"delivered exactly once", None)?;
+connection.close(None)?;
+"#)]
+    pub fn resume(self, resumes: bool) -> Self {
+        let capabilities = (self.capabilities & !capability::RESENDING) | (capability::RESENDING * u32::from(resumes));
+        Self { resumes, capabilities, ..self }
     }
 
     /// Sets how long [`ConnectOptions::connect`] waits for the daemon. The default is 10 s.

@@ -87,10 +87,15 @@ pub enum ordercast_refusal {
     ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
 }
 
-map_variants!(Refusal => ordercast_refusal {
-    DaemonBufferFull => ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
-    SendWindowFull => ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
-});
+impl From<Refusal> for ordercast_refusal {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::DaemonBufferFull => Self::ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
+            Refusal::SendWindowFull => Self::ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
+            Refusal::Reconnecting => unreachable!("this interface cannot set the option resume"),
+        }
+    }
+}
 
 /// Why a join had no effect.
 #[repr(C)]

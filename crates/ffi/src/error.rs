@@ -109,6 +109,7 @@ impl ordercast_error {
             Error::Rejected { reason, .. } => {
                 (ORDERCAST_ERROR_REJECTED, ordercast_reject_reason::from(reason) as c_int)
             }
+            Error::OutcomeUnknown { .. } => unreachable!("this interface cannot set the option resume"),
             Error::Io(cause) => (ORDERCAST_ERROR_SYSTEM, cause.raw_os_error().unwrap_or(0)),
         };
         details

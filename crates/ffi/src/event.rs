@@ -187,6 +187,7 @@ fn convert_event(
             ORDERCAST_EVENT_JOIN_REFUSED
         }
         Event::TailMarker => ORDERCAST_EVENT_TAIL_MARKER,
+        event => unreachable!("{event:?} needs a subscription, which this interface cannot request"),
     }
 }
 

@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::event::{MESSAGE_FRAME, Message, NoticeReason, VIEW_FRAME, View, define_byte_enum};
 use crate::frame::{HEADER_BYTES, split_frame, write_frame, write_header};
 use crate::limits::{MAX_GROUP_NAME_BYTES, MAX_GROUPS_PER_SEND, MAX_PAYLOAD_BYTES};
+use crate::predecessor::{OUTCOME_FRAME, Outcome};
 use crate::reader::{DecodeError, Reader};
 use crate::request::{Content, Request};
+use crate::subscription::SubscriptionEvent;
 
 pub const SEND_FRAME: u8 = 0x03;
 pub const JOIN_FRAME: u8 = 0x04;
@@ -103,6 +105,10 @@ pub enum EventRef<'a> {
     },
     /// The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
     TailMarker,
+    /// Only a connection that has subscribed gets these. They include its replayed messages.
+    Subscription(SubscriptionEvent<'a>),
+    /// The answer to a [`Predecessor`](crate::predecessor::Predecessor).
+    Outcome(Outcome),
 }
 
 impl<'a> EventRef<'a> {
@@ -118,7 +124,8 @@ impl<'a> EventRef<'a> {
                 Ok(Self::JoinRefused { reason: reader.read_u8()?.try_into()?, group: reader.read_text("group name")? })
             }
             TAIL_MARKER_FRAME => Ok(Self::TailMarker),
-            _ => Err(DecodeError::UnexpectedFrame(frame_type)),
+            OUTCOME_FRAME => Outcome::decode(frame).map(Self::Outcome),
+            _ => SubscriptionEvent::decode(frame).map(Self::Subscription),
         }
     }
 }

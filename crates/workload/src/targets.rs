@@ -63,6 +63,11 @@ pub fn select_targets(
         (Target::Leaf, _) => draw_indices(leaves, fault.count, "leaves")?,
         (Target::RingMajority, _) => draw_indices(ring_members, ring.len() / 2 + 1, "ring members")?,
         (Target::Previous, _) => candidates.previous.to_vec(),
+        (Target::Next, _) => {
+            let first_index =
+                candidates.previous.last().map_or(0, |last_index| (last_index + 1) % workload.daemon_count);
+            daemons.filter(|&index| index >= first_index).take(fault.count).collect()
+        }
         (Target::FailureDomain, _) => {
             let domains = draw_indices((0..workload.failure_domain_count).collect(), fault.count, "failure domains")?;
             daemons
@@ -106,6 +111,7 @@ mod tests {
         assert_eq!(select_indices("target='token_holder', count=4").unwrap(), [3, 6, 9, 12]);
         assert_eq!(select_indices("target='leader'").unwrap(), [6]);
         assert_eq!(select_indices("target='previous'").unwrap(), [0]);
+        assert_eq!(select_indices("target='next', count=3").unwrap(), [1, 2, 3]);
         assert_eq!(count_roles("target='leaf', count=7"), (0, 7));
         assert_eq!(count_roles("target='ring_majority'"), (3, 0));
         assert_eq!(count_roles("count=7, ring_member_count=2"), (2, 5));

@@ -7,7 +7,10 @@ mod reconnecting;
 use std::io::{self, BufRead};
 use std::time::{Duration, Instant};
 
-use ordercast::{AsyncConnection, ConnectOptions, Connection, Error, Event, Member, Service, Transport};
+use ordercast::{
+    AsyncConnection, ConnectOptions, Connection, Cursor, Error, Event, Member, Prefix, Service, Start, Target,
+    Transport,
+};
 use reconnecting::ReconnectingClient;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -31,6 +34,12 @@ enum Command {
     Leave {
         group: String,
     },
+    Subscribe(Subscription),
+    Unsubscribe {
+        #[serde(with = "PrefixFields")]
+        prefix: Prefix,
+    },
+    GetLastCursor,
     Flush {
         timeout: f64,
     },
@@ -62,6 +71,44 @@ struct Endpoint {
     name: Option<String>,
     receive_own_messages: bool,
     receive_limit_bytes: Option<usize>,
+    #[serde(default)]
+    resume: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Prefix")]
+struct PrefixFields {
+    prefix: String,
+    shard_index: u32,
+    shard_count: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum TargetField {
+    Group(String),
+    Prefix(#[serde(with = "PrefixFields")] Prefix),
+}
+
+#[derive(Deserialize)]
+struct Subscription {
+    start: String,
+    targets: Vec<TargetField>,
+}
+
+impl Subscription {
+    fn parse_arguments(self) -> Result<(Start, Vec<Target>), Error> {
+        let start = match self.start.as_str() {
+            "now" => Start::Now,
+            "oldest" => Start::Oldest,
+            text => Start::After(text.parse().map_err(|error| Error::InvalidArgument(format!("{error}")))?),
+        };
+        let convert_target = |target| match target {
+            TargetField::Group(group) => Target::Group(group),
+            TargetField::Prefix(prefix) => Target::Prefix(prefix),
+        };
+        Ok((start, self.targets.into_iter().map(convert_target).collect()))
+    }
 }
 
 impl Endpoint {
@@ -73,7 +120,7 @@ impl Endpoint {
         if let Some(limit_bytes) = self.receive_limit_bytes {
             options = options.receive_limit_bytes(limit_bytes);
         }
-        options
+        options.resume(self.resume)
     }
 }
 
@@ -110,7 +157,9 @@ fn format_members<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<Valu
     members.into_iter().map(format_member).collect()
 }
 
-fn format_event(event: Event) -> Value {
+fn format_event(event: Event, generation: u64) -> Value {
+    let format_cursor = |position| Cursor { generation, position };
+    let format_prefix = |Prefix { prefix, shard_index, shard_count }| json!({"prefix": prefix, "shard_index": shard_index, "shard_count": shard_count});
     match event {
         Event::Message(message) => json!({
             "type": "message",
@@ -119,6 +168,8 @@ fn format_event(event: Event) -> Value {
             "service": message.service,
             "groups": message.groups,
             "payload": hex::encode(message.payload),
+            "cursor": format_cursor(message.position),
+            "is_replayed": message.is_replayed,
         }),
         Event::View(view) => json!({
             "type": "view",
@@ -128,9 +179,23 @@ fn format_event(event: Event) -> Value {
             "group": view.group,
             "changed": format_members(&view.changed),
             "snapshot": format_members(&view.snapshot),
+            "cursor": format_cursor(view.position),
         }),
         Event::JoinRefused { group, reason } => json!({"type": "join_refused", "group": group, "reason": reason}),
         Event::TailMarker => json!({"type": "tail_marker"}),
+        Event::Subscribed { position, prefix } => {
+            json!({"type": "subscribed", "position": position, "prefix": format_prefix(prefix)})
+        }
+        Event::Unsubscribed { position, prefix } => {
+            json!({"type": "unsubscribed", "position": position, "prefix": format_prefix(prefix)})
+        }
+        Event::SubscriptionRefused { prefix, reason } => {
+            json!({"type": "subscription_refused", "prefix": format_prefix(prefix), "reason": reason})
+        }
+        Event::Progress { position, is_replaying } => {
+            json!({"type": "progress", "cursor": format_cursor(position), "is_replaying": is_replaying})
+        }
+        Event::HistoryUnavailable { reason } => json!({"type": "history_unavailable", "reason": reason}),
     }
 }
 
@@ -138,6 +203,8 @@ fn format_error(error: Error) -> Value {
     let (name, reason) = match &error {
         Error::Refused(ordercast::Refusal::DaemonBufferFull) => ("refused", json!("daemon_buffer_full")),
         Error::Refused(ordercast::Refusal::SendWindowFull) => ("refused", json!("send_window_full")),
+        Error::Refused(ordercast::Refusal::Reconnecting) => ("refused", json!("reconnecting")),
+        Error::OutcomeUnknown { unknown_sends } => ("outcome_unknown", json!(Vec::from_iter(unknown_sends.clone()))),
         Error::Disconnected(reason) => ("disconnected", json!(reason)),
         Error::Rejected { reason, .. } => ("rejected", json!(reason)),
         Error::SendDenied { .. } | Error::SendsDenied { .. } => ("send_denied", Value::Null),
@@ -257,9 +324,21 @@ fn run_command<'a>(
         }
         Command::Join { group } => client.join_group(&group)?,
         Command::Leave { group } => client.leave_group(&group)?,
+        Command::Subscribe(subscription) => match (client, subscription.parse_arguments()?) {
+            (Client::Blocking(connection), (start, targets)) => connection.subscribe(start, &targets)?,
+            (Client::Tokio(connection, runtime), (start, targets)) => {
+                runtime.block_on(connection.subscribe(start, &targets))?
+            }
+        },
+        Command::Unsubscribe { prefix } => match client {
+            Client::Blocking(connection) => connection.unsubscribe(&prefix)?,
+            Client::Tokio(connection, runtime) => runtime.block_on(connection.unsubscribe(&prefix))?,
+        },
+        Command::GetLastCursor => return Ok(json!(client.get_connection().get_last_cursor())),
         Command::Flush { timeout } => client.flush_requests(Duration::from_secs_f64(timeout))?,
         Command::Receive { timeout } => {
-            return client.receive_event(Duration::from_secs_f64(timeout)).map(format_event);
+            let event = client.receive_event(Duration::from_secs_f64(timeout))?;
+            return Ok(format_event(event, client.get_connection().get_cursor(0).generation));
         }
         Command::GetMembers { group } => {
             return Ok(json!(client.get_connection().get_members(&group).map(format_members)));

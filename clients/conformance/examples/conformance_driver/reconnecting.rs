@@ -30,7 +30,16 @@ impl<'a> ReconnectingClient<'a> {
             Command::Send { groups, payload, service, timeout } => {
                 return self.send_message(service, &groups, &payload, convert_seconds(timeout)).map(Value::from);
             }
-            Command::Receive { timeout } => return self.receive_event(convert_seconds(timeout)).map(format_own_event),
+            Command::Receive { timeout } => {
+                let event = self.receive_event(convert_seconds(timeout))?;
+                return Ok(format_own_event(event, self.get_inner()));
+            }
+            Command::GetLastCursor => return Ok(json!(self.get_inner().get_last_cursor())),
+            Command::Subscribe(subscription) => {
+                let (start, targets) = subscription.parse_arguments()?;
+                self.get_inner().subscribe(start, &targets)?
+            }
+            Command::Unsubscribe { prefix } => self.get_inner().unsubscribe(&prefix)?,
             Command::GetFencingToken { name } => return Ok(json!(self.get_inner().get_fencing_token(&name))),
             Command::Join { group } => self.get_inner().join(&group)?,
             Command::Leave { group } => self.get_inner().leave(&group)?,
@@ -88,9 +97,12 @@ impl<'a> ReconnectingClient<'a> {
     }
 }
 
-fn format_own_event(event: ReconnectingEvent) -> Value {
+fn format_own_event(event: ReconnectingEvent, connection: &ReconnectingConnection) -> Value {
     match event {
-        ReconnectingEvent::Received(event) => format_event(event),
+        ReconnectingEvent::Received(event) => format_event(event, connection.get_cursor(0).generation),
+        ReconnectingEvent::OutcomeUnknown { unknown_sends } => {
+            json!({"type": "outcome_unknown", "unknown_sends": Vec::from_iter(unknown_sends)})
+        }
         ReconnectingEvent::Connected { member } => json!({"type": "connected", "member": format_members([&member])[0]}),
         ReconnectingEvent::ConnectionLost { cause, unknown_sends } => {
             json!({"type": "connection_lost", "cause": format_error(cause), "unknown_sends": Vec::from_iter(unknown_sends)})

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from . import _codec
 from ._channel import Channel, Operation, Payload, SocketPath
-from ._events import Event, Member, Service
+from ._events import Cursor, Event, Member, Prefix, Service, Target
 from ._mixins import AsyncMixin
 from ._schedulers import TaskScheduler
 
@@ -39,6 +39,16 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
     async def leave(self, group: str, *, timeout: float | None = None) -> None:
         """See `Connection.leave`."""
         await self._run_operation(self._submit_request(_codec.encode_group_request(_codec.LEAVE, group), timeout))
+
+    async def subscribe(
+        self, targets: Target | Iterable[Target], *, after: Cursor | str | None = None, timeout: float | None = None
+    ) -> None:
+        """See `Connection.subscribe`."""
+        await self._run_operation(self._submit_subscription(targets, after, timeout))
+
+    async def unsubscribe(self, prefix: Prefix, *, timeout: float | None = None) -> None:
+        """See `Connection.unsubscribe`."""
+        await self._run_operation(self._submit_request(_codec.encode_change(prefix, is_join=False), timeout))
 
     async def flush(self, timeout: float | None = None) -> None:
         """See `Connection.flush`."""

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from . import _codec
 from ._channel import Channel, Operation, Payload, SocketPath
-from ._events import Event, Member, Service
+from ._events import Cursor, Event, Member, Prefix, Service, Target
 from ._mixins import BlockingMixin
 from ._schedulers import ThreadScheduler
 
@@ -42,6 +42,20 @@ class Connection(Channel, BlockingMixin[Event]):
     def leave(self, group: str, *, timeout: float | None = None) -> None:
         """Requests to leave `group`. A `View` follows if the connection is a member."""
         self._run_operation(self._submit_request(_codec.encode_group_request(_codec.LEAVE, group), timeout))
+
+    def subscribe(
+        self, targets: Target | Iterable[Target], *, after: Cursor | str | None = None, timeout: float | None = None
+    ) -> None:
+        """Joins the groups among `targets`, and subscribes to each `Prefix`.
+
+        `after` is a cursor, its text or `OLDEST`. The messages since then precede the live events, and have
+        `is_replayed`. If some are missing, `HistoryUnavailable` follows. Such a call must precede every other join.
+        """
+        self._run_operation(self._submit_subscription(targets, after, timeout))
+
+    def unsubscribe(self, prefix: Prefix, *, timeout: float | None = None) -> None:
+        """Requests the end of a subscription. `Unsubscribed` follows if the connection has it."""
+        self._run_operation(self._submit_request(_codec.encode_change(prefix, is_join=False), timeout))
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until every earlier request has a position, or raises `TimeoutError`. It keeps arriving events."""

@@ -27,7 +27,7 @@ from ._errors import (
     ReceiveBufferFullError,
     RefusedError,
 )
-from ._events import Member, Refusal, Service
+from ._events import Cursor, Member, Refusal, Service, Target
 from ._fork import ProcessSocket, peek_passed_file, use_spare_descriptor
 from ._session import Session, get_cost_bytes
 
@@ -120,6 +120,13 @@ class Channel:
         assert self._session.member is not None, "a connection is returned only after its handshake"
         return self._session.member
 
+    def get_last_cursor(self) -> Cursor | None:
+        """Returns the cursor of the last received message, view or `Progress`, or before any, that of `subscribe`.
+
+        A subscription after it continues this connection's messages with no gap and no overlap.
+        """
+        return self._session.get_last_cursor()
+
     def _wake_waiters(self) -> None:
         """Resumes every waiting operation, because the state has changed or the socket is about to close."""
         self._calls.wake_waiters(is_ended=self._session.end_error is not None)
@@ -159,7 +166,10 @@ class Channel:
         taken_bytes = self._session.taken_bytes
         if taken_bytes >= _MIN_PROGRESS_BYTES and monotonic() - self._last_read_attempt_time >= _PROGRESS_READ_INTERVAL:
             self._poll_socket(min(taken_bytes, _READ_BYTES))
-        self._calls.current.recovery = partial(self._discard_events, self._session.reported_denial_count)
+        session = self._session
+        self._calls.current.recovery = partial(
+            self._discard_events, session.reported_denial_count, session.last_position
+        )
         return take()
 
     def _check_lost_denials(self) -> None:
@@ -172,6 +182,18 @@ class Channel:
     ) -> Operation:
         frame = _codec.encode_send(service, groups if isinstance(groups, str) else tuple(groups), payload)
         return self._submit_request(frame, timeout)
+
+    def _submit_subscription(
+        self, targets: Target | Iterable[Target], after: Cursor | str | None, timeout: float | None
+    ) -> Operation:
+        session, start = self._session, _codec.parse_start(after)
+        frame = _codec.encode_subscribe(start, _codec.list_targets(targets))
+        session.require_capabilities(_codec.SUBSCRIPTIONS_CAPABILITY)
+        if start is not None and (session.has_joined or self._calls.request_queue):
+            raise ValueError(f"after is '{start}', so the call must precede every other join")
+        yield from self._submit_request(frame, timeout)
+        if isinstance(start, Cursor):
+            session.start_cursor = start
 
     def _submit_request(self, frame: bytes, timeout: float | None) -> Operation:
         deadline = get_deadline(timeout)
@@ -460,10 +482,10 @@ class Channel:
             ClosedError(f"{type(error).__name__} interrupted a read or write, which closed the connection")
         )
 
-    def _discard_events(self, reported_denial_count: int, error: BaseException) -> None:
+    def _discard_events(self, reported_denial_count: int, last_position: int | None, error: BaseException) -> None:
         """Ends the connection at the events that `error` has dropped. A notice would deny that there is a gap."""
         self._session.events.clear()
-        self._session.reported_denial_count = reported_denial_count
+        self._session.reported_denial_count, self._session.last_position = reported_denial_count, last_position
         self._session.end_error = None
         self._abort_connection(error)
 

@@ -2,21 +2,46 @@
 
 import re
 import struct
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import Final
 
-from ._events import JoinRefusal, JoinRefused, Member, Message, Service, View, ViewCause
+from ._events import (
+    OLDEST,
+    Cursor,
+    HistoryGap,
+    HistoryUnavailable,
+    JoinRefusal,
+    JoinRefused,
+    Member,
+    Message,
+    Prefix,
+    Progress,
+    Service,
+    Start,
+    Subscribed,
+    SubscriptionEvent,
+    SubscriptionRefused,
+    Target,
+    Unsubscribed,
+    View,
+    ViewCause,
+)
 
 MAX_PAYLOAD_BYTES: Final = 1 << 20
 MAX_GROUPS_PER_SEND: Final = 64
 MAX_GROUP_NAME_BYTES: Final = 255
 MAX_CLIENT_NAME_BYTES: Final = 64
+MAX_TARGET_BYTES: Final = MAX_PAYLOAD_BYTES
 DAEMON_GROUP: Final = "$daemons"
 
 PROTOCOL_VERSION: Final = 1
 HELLO, SEND, JOIN, LEAVE, FLUSH = 0x01, 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE, SEND_DENIED, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15
-LEASE_DENIED: Final = 0x1C
+SUBSCRIBE, UNSUBSCRIBE, PREDECESSOR = 0x07, 0x08, 0x09
+SUBSCRIPTION, SUBSCRIPTION_REFUSED, REPLAYED, PROGRESS, HISTORY_UNAVAILABLE = 0x16, 0x17, 0x18, 0x19, 0x1A
+OUTCOME, LEASE_DENIED = 0x1B, 0x1C
+REQUEST_TYPES: Final = frozenset((SEND, JOIN, LEAVE, SUBSCRIBE, UNSUBSCRIBE))
 WELCOME, REJECT, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x21, 0x23, 0x24, 0x25
 
 HEADER: Final = struct.Struct("<IB")
@@ -25,7 +50,11 @@ _HELLO_FIELDS: Final = struct.Struct("<IB?IB")
 _DENIALS_CAPABILITY, _CLAIMS_CAPABILITY, _SINGLE_PROCESS_CAPABILITY, _BACKLOG_CAPABILITY = 1, 2, 4, 8
 _BACKLOG_FILE_CAPABILITY: Final = 16
 _TAIL_CAPABILITY: Final = 32
+_GRANT_CAPABILITY, SUBSCRIPTIONS_CAPABILITY, RESENDING_CAPABILITY = 64, 128, 256
 _LEASE_DENIALS_CAPABILITY: Final = 512
+ID_PAIR: Final = struct.Struct("<QQ")
+_SHARD_FIELDS: Final = struct.Struct("<II")
+_POSITION_FIELDS: Final = struct.Struct("<Q?")
 _FLUSH_FRAME: Final = struct.Struct("<IBQ")
 _VIEW_FIELDS: Final = struct.Struct("<QQB")
 _MEMBER_FIELDS: Final = struct.Struct("<Q?")
@@ -51,7 +80,11 @@ def _encode_frame(frame_type: int, body: bytes) -> bytes:
 
 
 def encode_hello(
-    name: str | None, receive_own_messages: bool, receive_limit_bytes: int | None, sends_claims: bool = False
+    name: str | None,
+    receive_own_messages: bool,
+    receive_limit_bytes: int | None,
+    sends_claims: bool = False,
+    resends: bool = False,
 ) -> bytes:
     encoded_name = b"" if name is None else _encode_name(name, "name", MAX_CLIENT_NAME_BYTES)
     if b"@" in encoded_name:
@@ -60,7 +93,7 @@ def encode_hello(
         raise ValueError(f"receive_limit_bytes is {receive_limit_bytes}, expected 1 to {(1 << 32) - 1}")
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
     capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _BACKLOG_FILE_CAPABILITY
-    capabilities |= _TAIL_CAPABILITY
+    capabilities |= _TAIL_CAPABILITY | _GRANT_CAPABILITY | SUBSCRIPTIONS_CAPABILITY | RESENDING_CAPABILITY * resends
     capabilities |= (_CLAIMS_CAPABILITY | _LEASE_DENIALS_CAPABILITY) * sends_claims
     return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
@@ -88,11 +121,65 @@ def encode_send(service: Service, groups: str | tuple[str, ...], payload: bytes 
     return b"".join((header, b"\1" if service is Service.SAFE else b"\0", encoded_groups, payload))
 
 
-def encode_group_request(frame_type: int, group: str) -> bytes:
+def _encode_joinable_group(group: str) -> bytes:
     encoded = _encode_name(group, "group", MAX_GROUP_NAME_BYTES)
     if group.startswith("@"):
         raise ValueError(f"group {group!r} starts with '@', so it is a direct address")
-    return _encode_frame(frame_type, encoded)
+    return encoded
+
+
+def encode_group_request(frame_type: int, group: str) -> bytes:
+    return _encode_frame(frame_type, _encode_joinable_group(group))
+
+
+def _encode_prefix(prefix: Prefix) -> bytes:
+    encoded = b"" if prefix.prefix == "" else _encode_name(prefix.prefix, "prefix", MAX_GROUP_NAME_BYTES)
+    if encoded.startswith(b"@"):
+        raise ValueError(f"prefix {prefix.prefix!r} matches no group, because '@' starts a direct address")
+    if not 0 <= prefix.shard_index < prefix.shard_count < 1 << 32:
+        raise ValueError(f"{prefix} is invalid, expected 0 <= shard_index < shard_count < {1 << 32}")
+    return bytes([len(encoded)]) + encoded + _SHARD_FIELDS.pack(prefix.shard_index, prefix.shard_count)
+
+
+def _encode_target(target: Target) -> bytes:
+    if isinstance(target, Prefix):
+        return b"\1" + _encode_prefix(target)
+    encoded = _encode_joinable_group(target)
+    return bytes([0, len(encoded)]) + encoded
+
+
+def encode_targets(targets: Iterable[Target]) -> bytes:
+    encoded = b"".join(map(_encode_target, targets))
+    if len(encoded) > MAX_TARGET_BYTES:
+        raise ValueError(f"the groups and prefixes take {len(encoded)} bytes, expected at most {MAX_TARGET_BYTES}")
+    return encoded
+
+
+def list_targets(targets: Target | Iterable[Target]) -> list[Target]:
+    return [targets] if isinstance(targets, str | Prefix) else list(targets)
+
+
+def parse_start(after: Cursor | str | None) -> Start:
+    if after is None:
+        return None
+    if not isinstance(after, Cursor | str):
+        raise TypeError(f"after must be Cursor or str, not {type(after).__name__}")
+    return OLDEST if after == OLDEST else Cursor.parse(str(after))
+
+
+def encode_subscribe(start: Start, targets: Iterable[Target]) -> bytes:
+    encoded_start = b"\1" + ID_PAIR.pack(*start) if isinstance(start, Cursor) else b"\0" if start is None else b"\2"
+    return _encode_frame(SUBSCRIBE, encoded_start + encode_targets(targets))
+
+
+def encode_change(target: Target, is_join: bool) -> bytes:
+    if not isinstance(target, Prefix):
+        return encode_group_request(JOIN if is_join else LEAVE, target)
+    return encode_subscribe(None, [target]) if is_join else _encode_frame(UNSUBSCRIBE, _encode_prefix(target))
+
+
+def encode_predecessor(generation: int, connection_id: int) -> bytes:
+    return _encode_frame(PREDECESSOR, ID_PAIR.pack(generation, connection_id))
 
 
 def encode_flush(refused_count: int) -> bytes:
@@ -136,6 +223,22 @@ def decode_join_refused(body: bytes) -> JoinRefused:
     return JoinRefused(body[1:].decode(), JoinRefusal(body[0]))
 
 
+def _decode_prefix(body: bytes, offset: int) -> Prefix:
+    prefix, offset = decode_name(body, offset)
+    return Prefix(prefix, *_SHARD_FIELDS.unpack_from(body, offset))
+
+
+def decode_subscription_event(frame_type: int, body: bytes, generation: int) -> SubscriptionEvent:
+    if frame_type == SUBSCRIPTION_REFUSED:
+        return SubscriptionRefused(_decode_prefix(body, 1), JoinRefusal(body[0]))
+    if frame_type == HISTORY_UNAVAILABLE:
+        return HistoryUnavailable(HistoryGap(body[0]))
+    position, flag = _POSITION_FIELDS.unpack_from(body)
+    if frame_type == PROGRESS:
+        return Progress(Cursor(generation, position), flag)
+    return (Subscribed if flag else Unsubscribed)(position, _decode_prefix(body, _POSITION_FIELDS.size))
+
+
 @lru_cache(maxsize=_MAX_CACHE_ENTRY_COUNT)
 def _decode_sender(encoded: bytes) -> Member:
     return _decode_members(encoded)[0]
@@ -151,17 +254,19 @@ def _decode_destination(encoded: bytes) -> tuple[Service, tuple[str, ...]]:
     return Service(encoded[0]), tuple(groups)
 
 
-def decode_messages(data: bytes, offset: int, messages: list[Message]) -> int:
-    """Appends the consecutive complete MESSAGE frames at `offset`, and returns the offset after them.
+def decode_messages(data: bytes, offset: int, generation: int, messages: list[Message]) -> int:
+    """Appends the consecutive complete MESSAGE or REPLAYED frames at `offset`, and returns the offset after them.
 
     This is the hot loop, so senders and destinations come from caches, and `Message.__new__` is bypassed.
     """
     size, prefix_bytes, unpack_prefix = len(data), _MESSAGE_PREFIX.size, _MESSAGE_PREFIX.unpack_from
     append, create = messages.append, tuple.__new__
+    expected_type = data[offset + LENGTH_BYTES]
+    is_replayed = expected_type == REPLAYED
     while offset + prefix_bytes <= size:
         length, frame_type, position, name_bytes = unpack_prefix(data, offset)
         end = offset + LENGTH_BYTES + length
-        if frame_type != MESSAGE or end > size:
+        if frame_type != expected_type or end > size:
             break
         content_start = offset + prefix_bytes + name_bytes
         payload_start = content_start + 3 + data[content_start + 2]
@@ -173,6 +278,10 @@ def decode_messages(data: bytes, offset: int, messages: list[Message]) -> int:
             raise ValueError(f"the message at position {position} has invalid destinations")
         service, groups = _decode_destination(data[content_start:payload_start])
         sender = _decode_sender(data[offset + _SENDER_OFFSET : content_start])
-        append(create(Message, (position, sender, service, groups, data[payload_start:end])))
+        message = create(Message, (position, sender, service, groups, data[payload_start:end]))
+        message.generation = generation
+        if is_replayed:
+            message.is_replayed = True
+        append(message)
         offset = end
     return offset

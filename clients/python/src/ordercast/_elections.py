@@ -88,7 +88,7 @@ class Elections:
         if not is_superseded_view and (election := self._by_group.get(group)):
             if isinstance(event, View):
                 election.handle_view(event, own_id, _read_clock())
-            else:
+            elif not event.is_replayed:
                 election.handle_message(event, own_id, _read_clock())
             self._deadline = min(self._deadline, election.get_deadline())
         return True

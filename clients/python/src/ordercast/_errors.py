@@ -58,6 +58,17 @@ class LeaseDenial(SendDeniedError):
     max_lease_ms: int
 
 
+class OutcomeUnknownError(OrdercastError):
+    """Replaces the event `OutcomeUnknown`. The call's own request was not sent, and the connection stays usable."""
+
+    def __init__(self, unknown_sends: range) -> None:
+        super().__init__(unknown_sends)
+        self.unknown_sends = unknown_sends
+
+    def __str__(self) -> str:
+        return f"the outcome of the sends with the ids {self.unknown_sends} is unknown, and a prefix is delivered"
+
+
 class ReceiveBufferFullError(OrdercastError):
     """The call cannot wait until some events are received. No event is lost, and a request was not sent."""
 

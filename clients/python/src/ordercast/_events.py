@@ -1,8 +1,10 @@
 """The events of a connection, and the protocol's enumerations."""
 
+import re
+import zlib
 from dataclasses import dataclass
 from enum import Enum
-from typing import NamedTuple, TypeAlias
+from typing import Final, Literal, NamedTuple, TypeAlias
 
 
 class Service(Enum):
@@ -68,6 +70,61 @@ class Refusal(Enum):
 
     DAEMON_BUFFER_FULL = 0
     SEND_WINDOW_FULL = 1
+    RECONNECTING = 2
+    """Only with `resume`: the next connection to the daemon is not ready."""
+
+
+class HistoryGap(Enum):
+    """Why the cluster cannot replay every message after a cursor."""
+
+    EXPIRED = 0
+    """The messages are older than the history's limits of time or memory."""
+    LOST = 1
+    """Every replica that held some of them has failed."""
+    OTHER_GENERATION = 2
+    """The cursor is from another cluster, or from before a restart of this one."""
+    FUTURE_POSITION = 3
+    """The generation has not reached the cursor's position."""
+
+
+class Cursor(NamedTuple):
+    """A point in the agreed order, which stays unambiguous after a restart of the cluster. `str` gives its text."""
+
+    generation: int
+    position: int
+
+    def __str__(self) -> str:
+        return f"{self.generation:016x}-{self.position}"
+
+    @classmethod
+    def parse(cls, text: str) -> "Cursor":
+        """Ignores whitespace around the text, such as the line ending of a file."""
+        match = re.fullmatch(r"([0-9a-f]{16})-(0|[1-9][0-9]{0,19})", text.strip())
+        if match is None or int(match[2]) >= 1 << 64:
+            expected = "16 lower-case hexadecimal digits, '-' and a position, as in 000000000000b791-42"
+            raise ValueError(f"{text!r} is not a cursor, expected {expected}")
+        return cls(int(match[1], 16), int(match[2]))
+
+
+@dataclass(frozen=True)
+class Prefix:
+    """The groups whose names start with `prefix`, and have a CRC-32 that is `shard_index` modulo `shard_count`."""
+
+    prefix: str
+    shard_index: int = 0
+    shard_count: int = 1
+
+    def matches_group(self, group: str) -> bool:
+        """No prefix matches `$daemons` or a direct address."""
+        is_match = group.startswith(self.prefix) and not group.startswith("@") and group != "$daemons"
+        return is_match and zlib.crc32(group.encode()) % self.shard_count == self.shard_index
+
+
+OLDEST: Final = "oldest"
+"""As the `after` of `subscribe`, selects all messages that the history still has."""
+
+Target: TypeAlias = str | Prefix
+Start: TypeAlias = Cursor | Literal["oldest"] | None
 
 
 class Member(NamedTuple):
@@ -85,9 +142,7 @@ class Member(NamedTuple):
         return f"@{self.connection_id:016x}@{self.name.partition('@')[2]}"
 
 
-class Message(NamedTuple):
-    """A delivered message."""
-
+class _MessageFields(NamedTuple):
     position: int
     """The index in the agreed order. Positions increase, but are not consecutive."""
     sender: Member
@@ -95,6 +150,18 @@ class Message(NamedTuple):
     groups: tuple[str, ...]
     """All destinations of the message, whether or not this connection has joined them."""
     payload: bytes
+
+
+class Message(_MessageFields):
+    """A delivered message. `generation` and `is_replayed` are attributes, and not among the tuple's five fields."""
+
+    generation = 0
+    is_replayed = False
+    """Whether it comes from the history."""
+
+    @property
+    def cursor(self) -> Cursor:
+        return Cursor(self.generation, self.position)
 
 
 class View(NamedTuple):
@@ -107,6 +174,10 @@ class View(NamedTuple):
     changed: tuple[Member, ...]
     snapshot: tuple[Member, ...]
     """In this connection's own join view, every member. Otherwise empty."""
+
+    @property
+    def cursor(self) -> Cursor:
+        return Cursor(self.generation, self.position)
 
 
 class JoinRefused(NamedTuple):
@@ -122,7 +193,44 @@ class TailMarker:
     """The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow."""
 
 
-Event: TypeAlias = Message | View | JoinRefused | TailMarker
+@dataclass(frozen=True)
+class Subscribed:
+    """The connection gets the messages of `prefix` after `position`."""
+
+    position: int
+    prefix: Prefix
+
+
+@dataclass(frozen=True)
+class Unsubscribed:
+    """The connection gets no message of `prefix` after `position`."""
+
+    position: int
+    prefix: Prefix
+
+
+class SubscriptionRefused(NamedTuple):
+    """A subscription to `prefix` had no effect."""
+
+    prefix: Prefix
+    reason: JoinRefusal
+
+
+class Progress(NamedTuple):
+    """The connection has had every event up to `cursor`. This ends a replay, and advances the cursor of idle groups."""
+
+    cursor: Cursor
+    is_replaying: bool
+
+
+class HistoryUnavailable(NamedTuple):
+    """The replay has ended, and messages can be missing from here. The live events follow."""
+
+    reason: HistoryGap
+
+
+SubscriptionEvent: TypeAlias = Subscribed | Unsubscribed | SubscriptionRefused | Progress | HistoryUnavailable
+Event: TypeAlias = Message | View | JoinRefused | TailMarker | SubscriptionEvent
 
 
 class Connected(NamedTuple):
@@ -132,11 +240,21 @@ class Connected(NamedTuple):
 
 
 class ConnectionLost(NamedTuple):
-    """The connection has ended. The application misses each group's events from here until its next own join view."""
+    """The connection has ended. The application misses each group's events from here until its next own join view.
+
+    With `resume`, it misses only views and direct messages, and `unknown_sends` is empty.
+    """
 
     cause: Exception
     unknown_sends: range
     """The ids of the sends with an unknown outcome. A prefix of them is delivered. Every earlier send is ordered."""
+
+
+class OutcomeUnknown(NamedTuple):
+    """The cluster does not remember which sends of an earlier connection it has ordered, so they are not resent."""
+
+    unknown_sends: range
+    """Their ids. A prefix of them is delivered."""
 
 
 class ConnectFailed(NamedTuple):
@@ -162,4 +280,4 @@ class Deposed:
     token: int
 
 
-ReconnectingEvent: TypeAlias = Event | Connected | ConnectionLost | ConnectFailed | Elected | Deposed
+ReconnectingEvent: TypeAlias = Event | Connected | ConnectionLost | OutcomeUnknown | ConnectFailed | Elected | Deposed

@@ -3,7 +3,7 @@
 from collections import Counter, deque
 from typing import Final
 
-from ._events import Event, JoinRefused, View, ViewCause
+from ._events import Event, JoinRefused, Subscribed, SubscriptionRefused, Target, Unsubscribed, View, ViewCause
 
 # Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 _MAX_JOIN_WINDOW: Final = 256
@@ -12,18 +12,18 @@ _MIN_UNPACED_JOIN_WINDOW: Final = 16
 
 
 class Memberships:
-    """The Rust library has the same rules in `memberships.rs`."""
+    """A prefix counts as a group. The Rust library has the same rules in `memberships.rs`."""
 
     def __init__(self) -> None:
-        self.groups: dict[str, None] = {}
+        self.groups: dict[Target, None] = {}
         # Those of `groups` with a refusal that can belong to the latest join or to an earlier one.
-        self._refused_groups: set[str] = set()
-        self.pending_joins: deque[str] = deque()
+        self._refused_groups: set[Target] = set()
+        self.pending_joins: deque[Target] = deque()
         """The groups that the current connection has yet to join."""
         # By group, the written joins whose view or refusal the application has not received.
-        self._unanswered_joins: Counter[str] = Counter()
+        self._unanswered_joins: Counter[Target] = Counter()
         # By group, how many of those joins can have repeated an accepted one, so that they get no answer.
-        self._repeated_joins: Counter[str] = Counter()
+        self._repeated_joins: Counter[Target] = Counter()
         self._join_window = _MAX_JOIN_WINDOW
         self._is_rejoining = False
 
@@ -33,11 +33,11 @@ class Memberships:
         self._repeated_joins.clear()
         self._refused_groups.clear()
 
-    def is_joined(self, group: str) -> bool:
+    def is_joined(self, group: Target) -> bool:
         """Whether the application's latest request for `group` is a join that is not known to be refused."""
         return group in self.groups and group not in self._refused_groups
 
-    def record_change(self, group: str, is_join: bool) -> None:
+    def record_change(self, group: Target, is_join: bool) -> None:
         """Records a join or leave of the application, which no earlier refusal may undo."""
         self._refused_groups.discard(group)
         if is_join:
@@ -55,7 +55,7 @@ class Memberships:
         is_unpaced = is_before_request and self._join_window >= _MIN_UNPACED_JOIN_WINDOW
         return bool(self.pending_joins) and (is_unpaced or len(self._unanswered_joins) < self._join_window)
 
-    def record_join(self, group: str) -> None:
+    def record_join(self, group: Target) -> None:
         """Records a join that the current connection has written, or has failed to write because it has ended."""
         if group in self._refused_groups:
             self._repeated_joins[group] += 1
@@ -67,28 +67,36 @@ class Memberships:
             return False
         return self._unanswered_joins[event.group] > self._repeated_joins[event.group]
 
-    def handle_event(self, event: Event, own_id: int) -> str | None:
-        """Returns a group that has ceased to be one of `groups`, because its latest join was refused."""
-        if type(event) is View and event.snapshot:
-            self._record_answer(event.group)
-            return None
-        if type(event) is JoinRefused:
-            self._record_answer(event.group)
-            if event.group in self.groups:
-                self._refused_groups.add(event.group)
-        # A refusal can overtake the views of an earlier join and leave.
-        elif not (
-            type(event) is View
-            and event.cause is ViewCause.LEAVE
-            and any(member.connection_id == own_id for member in event.changed)
-        ):
-            return None
-        if event.group in self._unanswered_joins or event.group not in self._refused_groups:
-            return None
-        self.record_change(event.group, is_join=False)
-        return event.group
+    def handle_event(self, event: Event, own_id: int) -> tuple[Target, bool] | None:
+        """Returns a group that the connection has left or was refused, and of which it has no unanswered join.
 
-    def _record_answer(self, group: str) -> None:
+        The flag is set if it has ceased to be one of `groups`, because its latest join was refused.
+        """
+        group: Target
+        match event:
+            case View(group=group, snapshot=[_, *_]) | Subscribed(prefix=group):
+                self._record_answer(group)
+                return None
+            case JoinRefused(group=group) | SubscriptionRefused(prefix=group):
+                self._record_answer(group)
+                if group in self.groups:
+                    self._refused_groups.add(group)
+            # A refusal can overtake the views of an earlier join and leave.
+            case View(group=group, cause=ViewCause.LEAVE) if any(
+                each.connection_id == own_id for each in event.changed
+            ):
+                pass
+            case Unsubscribed(prefix=group):
+                pass
+            case _:
+                return None
+        if group in self._unanswered_joins:
+            return None
+        if is_refused := group in self._refused_groups:
+            self.record_change(group, is_join=False)
+        return group, is_refused
+
+    def _record_answer(self, group: Target) -> None:
         self._unanswered_joins[group] -= 1
         if self._unanswered_joins[group] <= 0:
             del self._unanswered_joins[group], self._repeated_joins[group]

@@ -8,9 +8,10 @@ from . import _codec
 from ._calls import Calls
 from ._channel import Operation, Payload, SocketPath, Wait
 from ._election import GROUP_SUFFIX
-from ._events import Member, ReconnectingEvent, Service
+from ._events import Cursor, Member, Prefix, ReconnectingEvent, Service, Target
 from ._mixins import AsyncMixin, BlockingMixin
 from ._reconnector import DEFAULT_LEASE, Reconnector, check_application_group
+from ._resumer import Resumer
 from ._schedulers import TaskScheduler, ThreadScheduler
 
 _Result = TypeVar("_Result")
@@ -27,9 +28,14 @@ class _ReconnectingBase:
         receive_own_messages: bool = True,
         receive_limit_bytes: int | None = None,
         timeout: float | None = 10,
+        resume: bool = False,
     ) -> None:
-        """Takes the arguments of `connect`, but returns at once. The daemon need not be running."""
-        self._reconnector = Reconnector(
+        """Takes the arguments of `connect`, but returns at once. The daemon need not be running.
+
+        With `resume`, it receives the messages that it has missed, and sends its unordered ones again. `send`, `flush`
+        and `close` then also connect, so a program need not receive.
+        """
+        self._reconnector = (Resumer if resume else Reconnector)(
             self._create_scheduler(), socket_path, name, receive_own_messages, receive_limit_bytes, timeout
         )
 
@@ -37,6 +43,10 @@ class _ReconnectingBase:
     def member(self) -> Member | None:
         """The current connection as other clients see it, or `None` without one."""
         return self._reconnector.get_member()
+
+    def get_last_cursor(self) -> Cursor | None:
+        """See `Connection.get_last_cursor`. With `resume`, it outlasts each connection."""
+        return self._read_state(lambda _: self._reconnector.get_last_cursor(), "")
 
     def get_members(self, group: str) -> list[Member] | None:
         """See `Connection.get_members`."""
@@ -58,13 +68,13 @@ class _ReconnectingBase:
 
 
 class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]):
-    """A blocking connection that reconnects and rejoins its groups during `receive`. It never resends a message.
+    """A blocking connection that reconnects and rejoins its groups during `receive`.
 
-    Several threads can use it at once.
+    Only with `resume` does it replay and resend messages. Several threads can use it at once.
     """
 
     def receive(self, timeout: float | None = None) -> ReconnectingEvent:
-        """Returns the next event, or raises `TimeoutError`. Only this method connects and renews leases."""
+        """Returns the next event, or raises `TimeoutError`. Only this method renews leases."""
         return self._run_operation(self._reconnector.receive_event(timeout))
 
     def send(
@@ -77,21 +87,37 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
     ) -> int:
         """Like `Connection.send`. Returns the send's id, which increases across all connections.
 
-        From the end of a connection until the next `Connected` event, it raises `NotConnectedError`.
+        From the end of a connection until the next `Connected` event, it raises `NotConnectedError`. With `resume`, it
+        instead waits for the next connection, for at least the constructor's `timeout`, and then raises `RefusedError`.
         """
         return self._run_operation(self._reconnector.send_message(groups, payload, service, timeout))
 
     def flush(self, timeout: float | None = None) -> None:
-        """Like `Connection.flush`, for the current connection. It does not cover earlier `unknown_sends`."""
+        """Like `Connection.flush`, for the current connection, or with `resume`, for as many as it takes.
+
+        It does not cover earlier `unknown_sends`.
+        """
         self._run_operation(self._reconnector.flush_requests(timeout))
 
     def join(self, group: str, *, timeout: float | None = None) -> None:
         """Joins `group` on the current connection, if any, and on every later one, until the daemon refuses that."""
-        self._run_operation(self._reconnector.change_membership(_codec.JOIN, check_application_group(group), timeout))
+        self._run_operation(self._reconnector.change_membership(check_application_group(group), True, timeout))
 
     def leave(self, group: str, *, timeout: float | None = None) -> None:
         """Leaves `group`, and does not join it on later connections."""
-        self._run_operation(self._reconnector.change_membership(_codec.LEAVE, check_application_group(group), timeout))
+        self._run_operation(self._reconnector.change_membership(check_application_group(group), False, timeout))
+
+    def subscribe(
+        self, targets: Target | Iterable[Target], *, after: Cursor | str | None = None, timeout: float | None = None
+    ) -> None:
+        """Like `Connection.subscribe` and `join`. `after` needs `resume`, and the call must then be the first."""
+        self._run_operation(
+            self._reconnector.subscribe(_codec.list_targets(targets), _codec.parse_start(after), timeout)
+        )
+
+    def unsubscribe(self, prefix: Prefix, *, timeout: float | None = None) -> None:
+        """Like `leave`, for a prefix."""
+        self._run_operation(self._reconnector.change_membership(prefix, False, timeout))
 
     def join_election(self, name: str, *, lease: float = DEFAULT_LEASE, timeout: float | None = None) -> None:
         """Becomes a candidate in the election `name`. `lease` must not exceed the cluster's `max_lease_ms`."""
@@ -99,7 +125,7 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
 
     def leave_election(self, name: str, *, timeout: float | None = None) -> None:
         """Ends the candidacy and any term in the election `name`. A successor need not wait for the lease."""
-        self._run_operation(self._reconnector.change_membership(_codec.LEAVE, name + GROUP_SUFFIX, timeout))
+        self._run_operation(self._reconnector.change_membership(name + GROUP_SUFFIX, False, timeout))
 
     def _wait_for_close(self, timeout: float | None) -> None:
         if not self._reconnector.channel._socket.is_inherited():
@@ -155,12 +181,23 @@ class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEven
     async def join(self, group: str, *, timeout: float | None = None) -> None:
         """See `ReconnectingConnection.join`."""
         group = check_application_group(group)
-        await self._run_operation(self._reconnector.change_membership(_codec.JOIN, group, timeout))
+        await self._run_operation(self._reconnector.change_membership(group, True, timeout))
 
     async def leave(self, group: str, *, timeout: float | None = None) -> None:
         """See `ReconnectingConnection.leave`."""
         group = check_application_group(group)
-        await self._run_operation(self._reconnector.change_membership(_codec.LEAVE, group, timeout))
+        await self._run_operation(self._reconnector.change_membership(group, False, timeout))
+
+    async def subscribe(
+        self, targets: Target | Iterable[Target], *, after: Cursor | str | None = None, timeout: float | None = None
+    ) -> None:
+        """See `ReconnectingConnection.subscribe`."""
+        start = _codec.parse_start(after)
+        await self._run_operation(self._reconnector.subscribe(_codec.list_targets(targets), start, timeout))
+
+    async def unsubscribe(self, prefix: Prefix, *, timeout: float | None = None) -> None:
+        """See `ReconnectingConnection.unsubscribe`."""
+        await self._run_operation(self._reconnector.change_membership(prefix, False, timeout))
 
     async def join_election(self, name: str, *, lease: float = DEFAULT_LEASE, timeout: float | None = None) -> None:
         """See `ReconnectingConnection.join_election`."""
@@ -168,7 +205,7 @@ class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEven
 
     async def leave_election(self, name: str, *, timeout: float | None = None) -> None:
         """See `ReconnectingConnection.leave_election`."""
-        await self._run_operation(self._reconnector.change_membership(_codec.LEAVE, name + GROUP_SUFFIX, timeout))
+        await self._run_operation(self._reconnector.change_membership(name + GROUP_SUFFIX, False, timeout))
 
     def _get_close_operation(self, timeout: float | None) -> Operation | None:
         is_inherited = self._reconnector.channel._socket.is_inherited()

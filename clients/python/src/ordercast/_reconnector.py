@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterable
 from functools import partial
 from time import monotonic
-from typing import Final
+from typing import Final, TypeVar
 
 from . import _codec
 from ._calls import Calls
@@ -21,7 +21,6 @@ from ._errors import (
     LeaseDenial,
     NotConnectedError,
     OrdercastError,
-    ReceiveBufferFullError,
     RejectedError,
     SendDeniedError,
 )
@@ -29,15 +28,22 @@ from ._events import (
     Connected,
     ConnectFailed,
     ConnectionLost,
+    Cursor,
     Member,
     Message,
     NoticeReason,
     ReconnectingEvent,
     RejectReason,
     Service,
+    Start,
+    Target,
 )
 from ._memberships import Memberships
+from ._rejoining import RejoiningChannel
+from ._resumption import Resumption
+from ._send_log import SendLog
 
+_Target = TypeVar("_Target", bound=Target)
 DEFAULT_LEASE: Final = 0.3
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.01, 0.5
 # A receive that finds only the events of elections checks its timeout, and lets other calls run, this often.
@@ -46,52 +52,7 @@ _PERMANENT_REJECTIONS: Final = (RejectReason.UNSUPPORTED_VERSION, RejectReason.I
 _NOT_CONNECTED_MESSAGE: Final = "there is no connection to the daemon; receive until the next Connected event"
 
 
-class _RejoiningChannel(Channel):
-    """Writes the pending joins before any request, so that a send follows the joins that were made before it."""
-
-    def __init__(self, calls: Calls, memberships: Memberships) -> None:
-        super().__init__(calls)
-        self._memberships = memberships
-        self.has_unsent_change = False
-        """Whether this connection has ended before it accepted a join or leave, which no flush can then confirm."""
-
-    def try_request(self, frame: bytes) -> bool:
-        return self._session.get_refusal(frame) is None and self._write_frame(frame)
-
-    def write_pending_joins(self, is_before_request: bool = False) -> bytes | None:
-        """Returns the first join that is due but was refused."""
-        memberships = self._memberships
-        # After the end of this connection, the pending joins can belong to its successor.
-        while not self._is_write_closed and memberships.is_join_due(is_before_request):
-            frame = _codec.encode_group_request(_codec.JOIN, memberships.pending_joins[0])
-            call = self._calls.current
-            recovery, call.recovery = call.recovery, call.recovery or self._abort_connection
-            if is_written := self.try_request(frame):
-                memberships.record_join(memberships.pending_joins.popleft())
-            call.recovery = recovery
-            if not is_written:
-                return frame
-        return None
-
-    def _wake_waiters(self) -> None:
-        self._calls.wake_waiters()
-
-    def _write_backlog(self) -> bytes | None:
-        if self.has_unsent_change:
-            raise self._get_request_error()
-        if not self._memberships.pending_joins:
-            return None
-        frame = self.write_pending_joins(is_before_request=True)
-        if self._is_write_closed:
-            raise self._get_request_error()
-        if frame is None and self._memberships.pending_joins:
-            raise ReceiveBufferFullError(
-                "the views of the repeated joins exceed receive_limit_bytes; receive them first"
-            )
-        return frame
-
-
-def check_application_group(group: str) -> str:
+def check_application_group(group: _Target) -> _Target:
     if isinstance(group, str) and group.endswith(GROUP_SUFFIX):
         raise ValueError(f"group {group!r} ends with {GROUP_SUFFIX!r}, which is reserved")
     return group
@@ -108,38 +69,45 @@ class Reconnector:
         receive_own_messages: bool,
         receive_limit_bytes: int | None,
         timeout: float | None,
+        resumption: Resumption | None = None,
     ) -> None:
         # The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
         name = f"client-{secrets.token_hex(8)}" if name is None else name
-        hello = _codec.encode_hello(name, receive_own_messages, receive_limit_bytes, sends_claims=True)
+        hello = _codec.encode_hello(
+            name, receive_own_messages, receive_limit_bytes, sends_claims=True, resends=resumption is not None
+        )
         get_deadline(timeout)
         self._connect_arguments = (socket_path, hello, timeout)
         self._calls = calls
         self._memberships = Memberships()
+        self._sends, self._resumption = SendLog(keeps_frames=resumption is not None), resumption
         self._receives_own_messages = receive_own_messages
-        self.channel = _RejoiningChannel(calls, self._memberships)
+        self.channel = RejoiningChannel(calls, self._memberships, self._sends, resumption)
         """The current connection, the current attempt, or the last of them."""
         self._handshake: Operation | None = self.channel._connect(*self._connect_arguments)
         self._member: Member | None = None
         self._is_closed = False
         self._retry_time, self._retry_delay = 0.0, _MIN_RETRY_DELAY
         self._reported_failure: str | None = None
-        self._next_send_id = 0
-        # For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
-        # The send window bounds their number.
-        self._unconfirmed_offsets: deque[int] = deque()
+        # That of the latest connection.
+        self._receive_limit_bytes = 0
+        # Whether the last `_poll_event` has taken an event that is not for the application.
+        self._has_consumed_event = False
         # The library's own events: at most two per term, and one per connection.
         self._events: deque[ReconnectingEvent] = deque()
         self._elections = Elections(self._events.append)
 
     def get_member(self) -> Member | None:
-        return self._member
+        return None if self._is_closed else self._member
+
+    def get_last_cursor(self) -> Cursor | None:
+        return None if self._member is None else self.channel._session.get_last_cursor()
 
     def get_members(self, group: str) -> list[Member] | None:
         return None if self._member is None else self.channel._session.get_members(group)
 
     def get_fencing_token(self, name: str) -> int | None:
-        is_open = self._member is not None and self.channel._session.end_error is None
+        is_open = self.get_member() is not None and self.channel._session.end_error is None
         return self._elections.get_token(name) if is_open else None
 
     def confirm_last_sends(self, timeout: float | None) -> Operation:
@@ -156,50 +124,26 @@ class Reconnector:
         self.channel._disconnect()
 
     def receive_event(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
-        deadline, call = get_deadline(timeout), self._calls.current
+        deadline = get_deadline(timeout)
         step_end_time, refill_deadline = math.inf, -math.inf
         while True:
             self._require_open()
-            if self._elections.get_scan_delay() <= 0:
-                self._scan_elections(is_drained=False)
-            if self._events:
-                call.recovery = partial(self._restore_event, self._events[0])
-                return self._events.popleft()
-            if self._member is None:
-                wait = self._advance_attempt()
-            elif self.channel._session.events:
-                try:
-                    event = self.channel._take_events(self.channel._session.take_event)
-                except SendDeniedError as error:
-                    if error.group is not None:
-                        self._elections.handle_denial(error.group)
-                    if isinstance(error, LeaseDenial):
-                        # Unlike an interruption, this exception leaves the connection open.
-                        call.recovery = None
-                        limit = f"the cluster's max_lease_ms = {error.max_lease_ms}"
-                        raise ValueError(f"the lease in {error.group!r} exceeds {limit}") from None
-                    raise
-                own_id, is_superseded_view = self._member.connection_id, False
-                if type(event) is not Message:
-                    if (refused_group := self._memberships.handle_event(event, own_id)) is not None:
-                        self._elections.remove_election(refused_group)
-                    is_superseded_view = self._memberships.is_superseded_view(event)
-                    self.channel.write_pending_joins()
-                if not self._elections.handle_event(event, own_id, is_superseded_view):
-                    return event
-                call.recovery, now = None, monotonic()
+            wait = self._poll_event()
+            if wait is None:
+                now = monotonic()
                 step_end_time = min(step_end_time, now + _MAX_STEP_DURATION)
-                wait = self.channel._create_idle_wait(0) if now >= step_end_time and not self._events else None
-            else:
-                wait = self._poll_connection()
-                if wait is not None and (refill_timeout := self.channel._session.take_refill_timeout()):
-                    refill_deadline = get_deadline(refill_timeout)
-            if wait is not None:
-                wait_deadline = max(deadline, refill_deadline) if wait.needs_read else deadline
-                if (remaining_time := wait_deadline - monotonic()) <= 0:
-                    raise TimeoutError(f"no event arrived within timeout={timeout} s")
-                yield wait._replace(timeout=max(min(wait.timeout, remaining_time, self._elections.get_scan_delay()), 0))
-                step_end_time = math.inf
+                if now < step_end_time or self._events or not self._has_consumed_event:
+                    continue
+                wait = self.channel._create_idle_wait(0)
+            elif not isinstance(wait, Wait):
+                return wait
+            elif self._member is not None and (refill_timeout := self.channel._session.take_refill_timeout()):
+                refill_deadline = get_deadline(refill_timeout)
+            wait_deadline = max(deadline, refill_deadline) if wait.needs_read else deadline
+            if (remaining_time := wait_deadline - monotonic()) <= 0:
+                raise TimeoutError(f"no event arrived within timeout={timeout} s")
+            yield wait._replace(timeout=max(min(wait.timeout, remaining_time, self._elections.get_scan_delay()), 0))
+            step_end_time = math.inf
 
     def send_message(
         self, groups: str | Iterable[str], payload: Payload, service: Service, timeout: float | None
@@ -209,48 +153,36 @@ class Reconnector:
         for group in destinations:
             check_application_group(group)
         frame = _codec.encode_send(service, destinations, payload)
-        send_id = -1
-
-        def record_send() -> None:
-            nonlocal send_id
-            offsets, offset = self._unconfirmed_offsets, self.channel._last_send_bytes
-            while offsets and offsets[0] <= self.channel._session.confirmed_bytes:
-                offsets.popleft()
-            send_id, self._next_send_id = self._next_send_id, self._next_send_id + 1
-            offsets.append(offset)
-
-        deadline, channel = get_deadline(timeout), self._get_open_channel()
-        if self._calls.request_queue:
-            yield from channel._wait_for_earlier_requests(deadline)
-        yield from self._run_request(channel._write_request(frame, deadline, record_send))
-        return send_id
+        return self._submit_message(frame, get_deadline(timeout))
 
     def flush_requests(self, timeout: float | None) -> Operation:
         yield from self._run_request(self._get_open_channel()._flush(timeout))
 
+    def subscribe(self, targets: list[Target], start: Start, timeout: float | None) -> Operation:
+        if start is not None:
+            raise ValueError(f"after is '{start}', which needs resume=True")
+        for target in targets:
+            check_application_group(target)
+        _codec.encode_targets(targets)
+        for target in targets:
+            yield from self.change_membership(target, True, timeout)
+
     def change_membership(
-        self, frame_type: int, group: str, timeout: float | None, on_change: Callable[[], None] = lambda: None
+        self, target: Target, is_join: bool, timeout: float | None, on_change: Callable[[], None] = lambda: None
     ) -> Operation:
-        frame, deadline = _codec.encode_group_request(frame_type, group), get_deadline(timeout)
-        memberships, call = self._memberships, self._calls.current
-        is_join, is_recorded = frame_type == _codec.JOIN, False
+        frame, deadline = _codec.encode_change(target, is_join), get_deadline(timeout)
+        memberships, call, is_recorded = self._memberships, self._calls.current, False
 
         def record_change() -> None:
             nonlocal is_recorded
             is_recorded = True
-            if not is_join:
-                self._elections.remove_election(group)
-            elif self._member is not None and not memberships.is_joined(group):
-                memberships.record_join(group)
-            memberships.record_change(group, is_join)
-            on_change()
-            self._calls.wake_waiters()
+            self._record_change(target, is_join, on_change)
 
         # Changes keep their order without a connection too, because the next one starts from their result.
         yield from self.channel._wait_for_earlier_requests(deadline)
         self._require_open()
         # The daemon can refuse a repeated join although the connection stays a member.
-        while self._member is not None and not (is_join and memberships.is_joined(group)):
+        while self._member is not None and not (is_join and memberships.is_joined(target)):
             channel, was_end_reported = self.channel, self.channel._is_end_reported
             try:
                 return (yield from self._run_request(channel._write_request(frame, deadline, record_change)))
@@ -272,7 +204,71 @@ class Reconnector:
         if not self._receives_own_messages:
             raise ValueError("receive_own_messages is False, but an election needs True")
         group = name + GROUP_SUFFIX
-        return self.change_membership(_codec.JOIN, group, timeout, lambda: self._elections.add_election(name, lease))
+        return self.change_membership(group, True, timeout, lambda: self._elections.add_election(name, lease))
+
+    def _poll_event(self) -> ReconnectingEvent | Wait | None:
+        """Returns `None` if the state has changed."""
+        self._has_consumed_event = False
+        if self._elections.get_scan_delay() <= 0:
+            self._scan_elections(is_drained=False)
+        if self._events:
+            self._calls.current.recovery = partial(self._restore_event, self._events[0])
+            return self._events.popleft()
+        if self._member is None:
+            return self._advance_attempt()
+        if not self.channel._session.events:
+            return self._poll_connection()
+        try:
+            event = self.channel._take_events(self.channel._session.take_event)
+        except SendDeniedError as error:
+            if error.group is not None:
+                self._elections.handle_denial(error.group)
+            if isinstance(error, LeaseDenial):
+                # Unlike an interruption, this exception leaves the connection open.
+                self._calls.current.recovery = None
+                limit = f"the cluster's max_lease_ms = {error.max_lease_ms}"
+                raise ValueError(f"the lease in {error.group!r} exceeds {limit}") from None
+            raise
+        own_id, is_superseded_view, is_ignored = self._member.connection_id, False, False
+        if type(event) is not Message:
+            if (removal := self._memberships.handle_event(event, own_id)) is not None:
+                self._handle_removal(*removal)
+            is_superseded_view = self._memberships.is_superseded_view(event)
+            self.channel.write_pending_requests()
+        elif self._resumption is not None and not self._receives_own_messages:
+            is_ignored = self._resumption.is_ignored_message(event)
+        if not is_ignored and not self._elections.handle_event(event, own_id, is_superseded_view):
+            return event
+        self._calls.current.recovery, self._has_consumed_event = None, True
+        return None
+
+    def _handle_removal(self, target: Target, is_refused: bool) -> None:
+        if is_refused and isinstance(target, str):
+            self._elections.remove_election(target)
+        if self._resumption is not None:
+            self._resumption.handle_removal(target)
+
+    def _submit_message(self, frame: bytes, deadline: float) -> Generator[Wait, None, int]:
+        channel, send_ids = self._get_open_channel(), list[int]()
+        if self._calls.request_queue:
+            yield from channel._wait_for_earlier_requests(deadline)
+        yield from self._run_request(
+            channel._write_request(frame, deadline, partial(self._record_send, frame, send_ids))
+        )
+        return send_ids[0]
+
+    def _record_send(self, frame: bytes, send_ids: list[int]) -> None:
+        self._sends.discard_confirmed_sends(self.channel._session)
+        send_ids.append(self._sends.record_send(frame, *self.channel.locate_last_request()))
+
+    def _record_change(self, target: Target, is_join: bool, on_change: Callable[[], None]) -> None:
+        if is_join and self._member is not None and not self._memberships.is_joined(target):
+            self._memberships.record_join(target)
+        elif not is_join and isinstance(target, str):
+            self._elections.remove_election(target)
+        self._memberships.record_change(target, is_join)
+        on_change()
+        self._calls.wake_waiters()
 
     def _require_open(self) -> None:
         if self._is_closed:
@@ -313,7 +309,7 @@ class Reconnector:
             self.channel._check_lost_denials()
             self._record_loss(session.end_error)
             return None
-        refused_join = self.channel.write_pending_joins()
+        refused_join = self.channel.write_pending_requests()
         if self.channel._poll_socket():
             return None
         if self._elections.has_deferred_claim:
@@ -323,19 +319,15 @@ class Reconnector:
         return self.channel._create_wait(math.inf, needs_write and not self.channel._is_write_closed)
 
     def _record_loss(self, cause: OrdercastError) -> None:
-        session, offsets = self.channel._session, self._unconfirmed_offsets
-        first_id = self._next_send_id - len(offsets)
-        # The daemon discards an incomplete last frame, and its send raises an error.
-        start_id, end_id = (
-            first_id + sum(offset <= limit for offset in offsets)
-            for limit in (session.confirmed_bytes, session.sent_bytes)
-        )
+        session = self.channel._session
+        event = ConnectionLost(cause, self._sends.handle_end(session))
+        if self._resumption is not None:
+            self._resumption.handle_end(session, bool(self._memberships.groups), self._receives_own_messages)
         if isinstance(cause, DisconnectedError) and cause.reason is NoticeReason.SLOW_READER:
             self._memberships.handle_overflow()
         self._elections.withdraw_candidacies()
-        event, no_offsets = ConnectionLost(cause, range(start_id, end_id)), deque[int]()
         # No signal handler can run between these two statements.
-        self._member, self._unconfirmed_offsets, self.channel._last_send_bytes = None, no_offsets, 0
+        self._member, self.channel._last_send_bytes = None, 0
         self._events.append(event)
         self._schedule_attempt()
 
@@ -350,10 +342,13 @@ class Reconnector:
             if self._handshake is None:
                 if (delay := self._retry_time - monotonic()) > 0:
                     return Wait(self.channel._socket, False, False, delay)
-                self.channel = _RejoiningChannel(self._calls, self._memberships)
+                self.channel = RejoiningChannel(self._calls, self._memberships, self._sends, self._resumption)
                 self._handshake = self.channel._connect(*self._connect_arguments)
             if (wait := next(self._handshake, None)) is not None:
                 return wait
+            if self._resumption is not None:
+                capabilities = _codec.SUBSCRIPTIONS_CAPABILITY | _codec.RESENDING_CAPABILITY
+                self.channel._session.require_capabilities(capabilities)
         except BaseException as error:
             self._schedule_attempt()
             is_permanent = isinstance(error, RejectedError) and error.reason in _PERMANENT_REJECTIONS
@@ -365,11 +360,15 @@ class Reconnector:
             return None
         self._retry_delay, self._reported_failure = _MIN_RETRY_DELAY, None
         self.channel._is_end_reported = False
+        self._receive_limit_bytes = self.channel._session.receive_limit_bytes
         self._memberships.start_rejoin()
+        self._sends.start_connection()
+        if self._resumption is not None:
+            self._resumption.open_connection(self._memberships, self._sends)
         member = self.channel.member
         event = Connected(member)
         # No signal handler can run between these two statements.
         self._member, self._handshake = member, None
         self._events.append(event)
-        self.channel.write_pending_joins()
+        self.channel.write_pending_requests()
         return None

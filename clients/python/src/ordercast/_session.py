@@ -3,14 +3,15 @@
 import math
 import struct
 from collections import deque
-from typing import Final, cast
+from typing import Final, NamedTuple, cast
 
 from . import _codec
 from ._codec import HEADER, LENGTH_BYTES
 from ._errors import DisconnectedError, LeaseDenial, OrdercastError, ProtocolError, RejectedError, SendDeniedError
-from ._events import Event, Member, Message, NoticeReason, Refusal, RejectReason, TailMarker, View
+from ._events import Cursor, Event, Member, Message, NoticeReason, Progress, Refusal, RejectReason, TailMarker, View
 
 _WELCOME_FIELDS: Final = struct.Struct("<QIII")
+_GRANT_FIELDS: Final = struct.Struct("<IQ")
 _CREDIT_FIELDS: Final = struct.Struct("<Q?")
 _COUNT_FIELD: Final = struct.Struct("<Q")
 _LEASE_DENIAL_FIELDS: Final = struct.Struct("<QI")
@@ -27,11 +28,28 @@ def get_cost_bytes(frame: bytes) -> int:
     return _REQUEST_OVERHEAD_BYTES + len(frame) - HEADER.size
 
 
+class Outcome(NamedTuple):
+    """What has become of the requests of an ended connection."""
+
+    request_count: int | None = None
+    """The first so many are ordered or refused, and no other ever is. `None` if that is unknown."""
+    denied_send_count: int = 0
+
+
 class Session:
     """Turns the daemon's bytes into events, and keeps the flow control state and the current views."""
 
     def __init__(self) -> None:
         self.member: Member | None = None
+        self.generation = 0
+        self.capabilities = 0
+        self.last_position: int | None = None
+        """That of the last message, view or `Progress` that the application has taken before any tail marker."""
+        self.has_tail_marker = False
+        self.start_cursor: Cursor | None = None
+        self.has_joined = False
+        self.outcome: Outcome | None = None
+        self.request_count = 0
         self.silence_timeout = math.inf
         self.events: deque[Event | SendDeniedError] = deque()
         self.end_error: OrdercastError | None = None
@@ -48,7 +66,7 @@ class Session:
         self._decoded_denial_count = 0
         self._taken_denial_count = 0
         self._send_window_bytes = 0
-        self._receive_limit_bytes = _MAX_FRAME_BYTES
+        self.receive_limit_bytes = _MAX_FRAME_BYTES
         self._is_daemon_full = False
         self._has_backlog = False
         # Whether the daemon has more bytes, and no wait for those has begun since the last read.
@@ -88,7 +106,7 @@ class Session:
 
     def is_receive_buffer_full(self) -> bool:
         """Whether the events that the application has not taken reach the receive limit."""
-        return self.count_buffered_bytes() >= self._receive_limit_bytes
+        return self.count_buffered_bytes() >= self.receive_limit_bytes
 
     def count_buffered_bytes(self) -> int:
         """Returns the size of the inputs with an event that the application has not taken."""
@@ -104,14 +122,17 @@ class Session:
         if type(event) is Message:
             name_bytes = len(event.sender.name) + len("".join(event.groups))
             self.taken_bytes += _MIN_EVENT_BYTES + name_bytes + len(event.payload)
-        elif type(event) is View:
+            if not self.has_tail_marker:
+                self.last_position = event.position
+            return event
+        if type(event) is View:
             member_bytes = sum(_MIN_MEMBER_BYTES + len(member.name) for member in (*event.changed, *event.snapshot))
             self.taken_bytes += _MIN_EVENT_BYTES + len(event.group) + member_bytes
-            self._apply_view(event)
         elif isinstance(event, SendDeniedError):
             self._taken_denial_count += 1
             self.reported_denial_count = max(self.reported_denial_count, self._taken_denial_count)
             raise event
+        self._apply_event(event)
         return event
 
     def take_events(self) -> list[Event]:
@@ -119,9 +140,25 @@ class Session:
             return [self.take_event()]
         events = cast("list[Event]", list(self.events))
         self.events.clear()
-        for view in [event for event in events if type(event) is View]:
-            self._apply_view(view)
+        if other_indices := [index for index, event in enumerate(events) if type(event) is not Message]:
+            # Only the last message of each run can be the cursor.
+            for index in sorted({*other_indices, *(index - 1 for index in other_indices if index)}):
+                self._apply_event(events[index])
+        if events and type(events[-1]) is Message:
+            self._apply_event(events[-1])
         return events
+
+    def get_last_cursor(self) -> Cursor | None:
+        return self.start_cursor if self.last_position is None else Cursor(self.generation, self.last_position)
+
+    def require_capabilities(self, capabilities: int) -> None:
+        if self.capabilities & capabilities != capabilities:
+            raise ValueError("the daemon has no subscriptions and no resumption; upgrade it to 0.3.0")
+
+    def take_unreported_denials(self) -> bool:
+        has_denial = self.denied_send_count > self.reported_denial_count
+        self.reported_denial_count = max(self.reported_denial_count, self.denied_send_count)
+        return has_denial
 
     def check_denials(self, reported_count: int) -> None:
         """Raises `SendDeniedError` if the daemon has denied more than `reported_count` sends."""
@@ -143,8 +180,11 @@ class Session:
 
     def handle_written_frame(self, frame: bytes) -> None:
         """Counts a frame whose last byte is in the socket."""
-        if _codec.SEND <= frame[LENGTH_BYTES] <= _codec.LEAVE:
+        if (frame_type := frame[LENGTH_BYTES]) in _codec.REQUEST_TYPES:
             self.sent_bytes += get_cost_bytes(frame)
+            self.request_count += 1
+            if frame_type in (_codec.JOIN, _codec.SUBSCRIBE):
+                self.has_joined = True
 
     def _handle_frames(self, data: bytes) -> int:
         """Handles the complete frames of `data`, and returns their total size."""
@@ -163,10 +203,10 @@ class Session:
     def _handle_frame(self, data: bytes, offset: int) -> int:
         """Handles the complete frame at `offset`, or a run of messages. Returns the offset of the next frame."""
         length, frame_type = HEADER.unpack_from(data, offset)
-        if frame_type == _codec.MESSAGE and self.member is not None:
+        if frame_type in (_codec.MESSAGE, _codec.REPLAYED) and self.member is not None:
             messages: list[Message] = []
             try:
-                end = _codec.decode_messages(data, offset, messages)
+                end = _codec.decode_messages(data, offset, self.generation, messages)
             finally:
                 self.events.extend(messages)
             if end == offset:
@@ -198,6 +238,10 @@ class Session:
             self.events.append(_codec.decode_join_refused(body))
         elif frame_type == _codec.TAIL_MARKER:
             self.events.append(TailMarker())
+        elif _codec.SUBSCRIPTION <= frame_type <= _codec.HISTORY_UNAVAILABLE:
+            self.events.append(_codec.decode_subscription_event(frame_type, body, self.generation))
+        elif frame_type == _codec.OUTCOME:
+            self.outcome = Outcome(*_codec.ID_PAIR.unpack(body)) if body else Outcome()
         elif frame_type == _codec.NOTICE:
             self.end_error = DisconnectedError(NoticeReason(body[0]))
         else:
@@ -207,9 +251,12 @@ class Session:
     def _handle_handshake(self, frame_type: int, body: bytes) -> None:
         if frame_type == _codec.WELCOME:
             fields = _WELCOME_FIELDS.unpack_from(body)
-            connection_id, self._send_window_bytes, self._receive_limit_bytes, silence_timeout_ms = fields
+            connection_id, self._send_window_bytes, self.receive_limit_bytes, silence_timeout_ms = fields
             self.silence_timeout = silence_timeout_ms / 1000
-            self.member = Member(connection_id, _codec.decode_name(body, _WELCOME_FIELDS.size)[0])
+            name, offset = _codec.decode_name(body, _WELCOME_FIELDS.size)
+            if offset < len(body):
+                self.capabilities, self.generation = _GRANT_FIELDS.unpack_from(body, offset)
+            self.member = Member(connection_id, name)
         elif frame_type == _codec.REJECT:
             self.end_error = RejectedError(RejectReason(body[0]), body[1:].decode())
         else:
@@ -221,11 +268,19 @@ class Session:
             return
         length, frame_type = HEADER.unpack_from(self._fragments)
         missing_bytes = LENGTH_BYTES + length - len(self._fragments)
-        if missing_bytes < 0 or frame_type not in (_codec.MESSAGE, _codec.VIEW):
+        if missing_bytes < 0 or frame_type not in (_codec.MESSAGE, _codec.REPLAYED, _codec.VIEW):
             raise ValueError(f"the fragments do not form one event of type {frame_type:#04x} and length {length}")
         if missing_bytes == 0:
             frame, self._fragments = bytes(self._fragments), bytearray()
             self._handle_frame(frame, 0)
+
+    def _apply_event(self, event: Event) -> None:
+        """`Subscribed` is no cursor, because it can precede the report of a gap."""
+        if type(event) is View:
+            self._apply_view(event)
+        self.has_tail_marker |= type(event) is TailMarker
+        if isinstance(event, Message | View | Progress) and not self.has_tail_marker:
+            self.last_position = event.cursor.position
 
     def _apply_view(self, view: View) -> None:
         if view.snapshot:

@@ -90,7 +90,7 @@ fn count_events(connection: &mut Connection) -> Result<usize> {
                 true
             }
             EventRef::JoinRefused { .. } => true,
-            EventRef::TailMarker => false,
+            EventRef::TailMarker | EventRef::Subscription(_) | EventRef::Outcome(_) => false,
         });
     }
     Ok(event_count)

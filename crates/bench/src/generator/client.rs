@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Result, bail};
-use ordercast::{Connection, Error, EventRef, NoticeReason, Service};
+use anyhow::{Context as _, Result, bail};
+use ordercast::{Connection, Error, EventRef, NoticeReason, Service, SubscriptionEvent, ViewCause};
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 
 use super::connector::format_client_name;
 use super::protocol::{JoinSample, OmittedSend, Outage, Outcome, Progress, SendTag};
+use super::resumption::Resumption;
 use crate::clock::Clock;
 use crate::payload::{Header, PayloadPool};
 use crate::schedule::{Operation, ScheduledSend};
@@ -119,16 +120,18 @@ pub struct Client {
     pub reading: Reading,
     pub is_slow_reader: bool,
     pub control: Box<Control>,
+    resumption: Option<Box<Resumption>>,
 }
 
 impl Client {
-    pub fn new(client_index: u32, is_slow_reader: bool) -> Self {
+    pub fn new(client_index: u32, is_slow_reader: bool, is_resuming: bool) -> Self {
         let (handle, reading) = (ConnectionHandle(0), Reading::Normal);
-        Self { connection: None, handle, send_count: 0, client_index, reading, is_slow_reader, control: Box::default() }
+        let (control, resumption) = (Box::default(), is_resuming.then(|| Box::new(Resumption::new())));
+        Self { connection: None, handle, send_count: 0, client_index, reading, is_slow_reader, control, resumption }
     }
 
-    /// Adopts a new connection, and queues a join of each group.
-    pub fn open_connection(&mut self, connection: Connection, daemon_name: &str, context: &mut Context) {
+    /// Adopts a new connection, and resumes or queues a join of each group.
+    pub fn open_connection(&mut self, connection: Connection, daemon_name: &str, context: &mut Context) -> Result<()> {
         context.last_activity_ns = context.clock.read_ns();
         let options = ConnectionOptions {
             connection_id: connection.get_connection_id(),
@@ -139,16 +142,33 @@ impl Client {
             tag: self.client_index.into(),
         };
         self.handle = context.recorder.record_open(context.last_activity_ns, options);
-        (self.connection, self.send_count) = (Some(connection), 0);
-        let Control { group_indices, unsent_requests, .. } = &mut *self.control;
-        unsent_requests
-            .extend(group_indices.iter().map(|&group_index| Request::Join { group_index, scheduled_us: None }));
+        let connection = self.connection.insert(connection);
+        let Control { group_indices, unsent_requests, pending_joins, .. } = &mut *self.control;
+        let create_join = |&group_index: &u32| Request::Join { group_index, scheduled_us: None };
+        if let Some(resumption) = &mut self.resumption {
+            let leaving_indices = &mut resumption.leaving_indices;
+            leaving_indices.retain(|index| !group_indices.contains(index));
+            leaving_indices.sort_unstable();
+            leaving_indices.dedup();
+            unsent_requests.extend(leaving_indices.iter().map(|&group_index| Request::Leave { group_index }));
+            let indices = group_indices.iter().chain(&*leaving_indices);
+            pending_joins
+                .extend(indices.map(|index| (context.group_names[*index as usize].clone(), create_join(index))));
+            pending_joins.extend(resumption.marker_groups.iter().map(|group| (group.clone(), create_join(&0))));
+            let groups = Vec::from_iter(pending_joins.iter().map(|(group, _)| group.clone()));
+            classify_result(resumption.open_connection(connection, self.handle, &groups, self.send_count, context))?;
+        } else {
+            self.send_count = 0;
+            unsent_requests.extend(group_indices.iter().map(create_join));
+        }
         self.end_outage_if_rejoined(context);
+        Ok(())
     }
 
     /// Records the end, and returns the connection.
     pub fn end_connection(&mut self, end: End, context: &mut Context) -> Option<Connection> {
         let connection = self.connection.take()?;
+        self.resumption.iter_mut().for_each(|resumption| resumption.handle_end(&connection));
         let (now_ns, client_index, control) = (context.clock.read_ns(), self.client_index, &mut *self.control);
         context.last_activity_ns = now_ns;
         context.recorder.record_end(self.handle, now_ns, end);
@@ -178,7 +198,12 @@ impl Client {
     }
 
     pub fn has_unsent_requests(&self) -> bool {
-        !self.control.unsent_requests.is_empty()
+        !self.control.unsent_requests.is_empty() || (self.is_resending() && self.connection.is_some())
+    }
+
+    #[inline]
+    fn is_resending(&self) -> bool {
+        self.resumption.as_ref().is_some_and(|resumption| resumption.is_resending())
     }
 
     /// Sends once: a refused message is not retried.
@@ -194,7 +219,7 @@ impl Client {
             service,
             recipient_count: send.recipient_count,
         };
-        let Some(connection) = &mut self.connection else {
+        let (false, Some(connection)) = (self.is_resending(), &mut self.connection) else {
             context.outcome.omitted_sends.push(omitted);
             return Ok(());
         };
@@ -203,7 +228,11 @@ impl Client {
         let groups = &names[..1 + usize::from(send.second_group_index.is_some())];
         let send_index = self.send_count;
         let payload = context.payloads.build_payload(Header { send_index, scheduled_us }, send.payload_bytes as usize);
-        let Some(is_accepted) = classify_result(connection.send(service, groups, payload))? else {
+        let result = match &mut self.resumption {
+            Some(resumption) => resumption.send_message(connection, send_index, service, groups, payload),
+            None => connection.send(service, groups, payload),
+        };
+        let Some(is_accepted) = classify_result(result)? else {
             context.outcome.omitted_sends.push(omitted);
             return Ok(());
         };
@@ -218,7 +247,10 @@ impl Client {
     pub fn queue_request(&mut self, request: Request, context: &mut Context) {
         match request {
             Request::Join { group_index, .. } => self.control.group_indices.push(group_index),
-            Request::Leave { group_index } => self.control.group_indices.retain(|&index| index != group_index),
+            Request::Leave { group_index } => {
+                self.control.group_indices.retain(|&index| index != group_index);
+                self.resumption.iter_mut().for_each(|resumption| resumption.leaving_indices.push(group_index));
+            }
             Request::Marker { .. } => {}
         }
         match self.connection {
@@ -230,6 +262,9 @@ impl Client {
     /// Submits the queued requests, up to the first that the connection does not accept.
     pub fn submit_requests(&mut self, context: &mut Context) -> Result<()> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
+        if let Some(resumption) = &mut self.resumption {
+            classify_result(resumption.resend_messages(connection, self.handle, context))?;
+        }
         while let Some(&request) = self.control.unsent_requests.front() {
             let group = match request {
                 Request::Join { group_index, .. } | Request::Leave { group_index } => {
@@ -248,6 +283,9 @@ impl Client {
                 context.recorder.record_leave(self.handle, now_ns, &group);
             } else {
                 context.recorder.record_join(self.handle, now_ns, &group);
+                if let (Request::Marker { .. }, Some(resumption)) = (request, &mut self.resumption) {
+                    resumption.marker_groups.push(group.clone());
+                }
                 self.control.pending_joins.push_back((group, request));
             }
         }
@@ -260,6 +298,7 @@ impl Client {
     pub fn read_events(&mut self, budget: usize, context: &mut Context) -> Result<ReadResult> {
         for _ in 0..budget {
             let Some(connection) = &mut self.connection else { return Ok(ReadResult::Empty) };
+            let connection_id = connection.get_connection_id();
             let event = match connection.try_receive_ref() {
                 Ok(Some(event)) => event,
                 Ok(None) => return Ok(ReadResult::Empty),
@@ -281,11 +320,36 @@ impl Client {
                 EventRef::View(view) => {
                     context.recorder.record_view(self.handle, now_ns, &view);
                     context.outcome.received_names.record_view(&view);
+                    if view.cause == ViewCause::Leave
+                        && let Some(resumption) = &mut self.resumption
+                        && view.changed.flatten().any(|member| member.connection_id == connection_id)
+                    {
+                        let is_match = |&index: &u32| context.group_names[index as usize] == view.group;
+                        let index = resumption.leaving_indices.iter().position(is_match);
+                        index.into_iter().for_each(|index| _ = resumption.leaving_indices.swap_remove(index));
+                    }
                     if view.snapshot.0.is_empty() {
                         context.last_activity_ns = now_ns;
                         continue;
                     }
                     (view.group, true)
+                }
+                EventRef::Subscription(SubscriptionEvent::Replayed(message)) => {
+                    let send_index = Header::read(message.content.payload).send_index;
+                    context.recorder.record_replayed_delivery(self.handle, now_ns, send_index, &message);
+                    context.outcome.received_names.record_member(&message.sender);
+                    context.progress.delivered_count += 1;
+                    context.last_activity_ns = now_ns;
+                    continue;
+                }
+                EventRef::Subscription(event) => {
+                    context.recorder.record_subscription_event(self.handle, now_ns, &event);
+                    continue;
+                }
+                EventRef::Outcome(outcome) => {
+                    let resumption = self.resumption.as_mut().context("an outcome has no request")?;
+                    resumption.handle_outcome(outcome, self.handle, self.send_count, context);
+                    continue;
                 }
                 EventRef::TailMarker => {
                     context.recorder.record_tail_marker(self.handle, now_ns);

@@ -44,8 +44,10 @@ impl Connector {
 }
 
 fn build_options(setup: &Setup, request: &Request) -> ConnectOptions {
+    let client_index = setup.client_indices[request.local_index];
     let options = ConnectOptions::new()
-        .name(format_client_name(setup.client_indices[request.local_index]))
+        .name(format_client_name(client_index))
+        .resume(setup.workload.is_resuming_client(client_index))
         .transport(setup.transport.into())
         .track_views(false)
         .timeout(HANDSHAKE_TIMEOUT);

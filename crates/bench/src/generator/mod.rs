@@ -6,6 +6,7 @@ mod connector;
 mod feed;
 mod population;
 pub mod protocol;
+mod resumption;
 
 use std::io;
 use std::num::NonZero;

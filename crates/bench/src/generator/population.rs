@@ -63,7 +63,9 @@ impl Population {
     pub fn new(setup: Setup, plan: &Plan) -> Result<Self> {
         let workload = &setup.workload;
         let local_indices = index_clients(workload.client_count, &setup.client_indices);
-        let create_client = |index: &u32| Client::new(*index, plan.slow_readers.contains_key(index));
+        let create_client = |index: &u32| {
+            Client::new(*index, plan.slow_readers.contains_key(index), workload.is_resuming_client(*index))
+        };
         let clients: Vec<_> = setup.client_indices.iter().map(create_client).collect();
         let mut initial_memberships = Vec::new();
         for (group_index, group) in (0..).zip(&plan.groups) {
@@ -274,7 +276,7 @@ impl Population {
         epoll::add(&self.epoll, socket, EventData::new_u64(index as u64 | SOCKET_TOKEN_BIT), flags | EventFlags::OUT)?;
         epoll::add(&self.epoll, event, EventData::new_u64(index as u64), flags)?;
         let daemon_name = format_daemon_name(self.setup.workload.get_daemon_index(client.client_index));
-        client.open_connection(connection, &daemon_name, &mut self.context);
+        client.open_connection(connection, &daemon_name, &mut self.context)?;
         self.unread_clients.push_back(index);
         self.submit_queued_requests(index)
     }

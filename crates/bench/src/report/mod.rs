@@ -48,6 +48,9 @@ pub struct Report {
     suspension_count: u64,
     disconnect_count: u64,
     unexpected_disconnect_count: u64,
+    replayed_count: u64,
+    resent_count: u64,
+    history_unavailable_count: u64,
     formation_ms: f64,
     initial_join_ms: f64,
     check_ms: f64,
@@ -152,6 +155,10 @@ pub fn build_report(directories: &[PathBuf]) -> Result<Report> {
 
     let mut failures: Vec<_> = results.iter().flat_map(|result| result.failures.iter().cloned()).collect();
     failures.extend(check_slow_readers(&plan, &outcomes));
+    if let count @ 1.. = analysis.summary.history_unavailable_count {
+        failures
+            .push(format!("{count} resumptions ended with history_unavailable, so those clients can lack messages"));
+    }
     let expected_names = (analysis.get_connections().iter())
         .map(|info| (info.connection_id, format!("{}@{}", info.client_name, info.daemon_name)));
     failures.extend(check_names(&expected_names.collect(), outcomes.iter().map(|outcome| &outcome.received_names)));
@@ -168,6 +175,9 @@ pub fn build_report(directories: &[PathBuf]) -> Result<Report> {
         suspension_count,
         disconnect_count: analysis.summary.disconnect_count,
         unexpected_disconnect_count: analysis.summary.unexpected_disconnect_count,
+        replayed_count: analysis.summary.replayed_count,
+        resent_count: analysis.summary.resent_count,
+        history_unavailable_count: analysis.summary.history_unavailable_count,
         formation_ms: find_max(|result| result.formation_ms),
         initial_join_ms: find_max(|result| result.initial_join_ms),
         send_lag_ms: Histogram::from_iter(outcomes.iter().map(|outcome| &outcome.send_lag)).compute_quantiles(),

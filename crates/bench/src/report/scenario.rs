@@ -37,6 +37,7 @@ pub fn build_scenario(results: &[HostResult], plan: &Plan, faults: &[FaultRecord
         ring_losses: faults.iter().filter_map(|record| find_ring_loss(run, faults, record)).collect(),
         liveness_timeout_ns: run.workload.liveness_timeout_s.map(|timeout_s| (timeout_s * 1e9) as u64),
         reformation_count: Some(reformation_count),
+        history_duration_ns: u64::MAX,
         clock_error_ns: 2 * results.iter().map(|result| result.conditions.clock_error_ns).max().unwrap_or(0),
         ..defaults
     }

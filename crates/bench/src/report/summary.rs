@@ -49,6 +49,13 @@ impl Report {
             "reformations {}, suspensions {}, disconnects {} ({} unexpected)",
             self.reformation_count, self.suspension_count, self.disconnect_count, self.unexpected_disconnect_count
         )?;
+        if workload.resuming_client_share > 0.0 {
+            let Self { replayed_count, resent_count, history_unavailable_count, .. } = self;
+            writeln!(
+                output,
+                "replayed {replayed_count}, resent {resent_count}, history unavailable {history_unavailable_count}"
+            )?;
+        }
         writeln!(
             output,
             "formation {:.0} ms, initial joins {:.0} ms, check {:.0} ms",

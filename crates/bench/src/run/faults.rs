@@ -4,18 +4,31 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
-use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule};
+use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule, State, Status};
 use ordercast_workload::targets::{Candidates, select_targets};
 
 use super::Run;
 use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Command;
-use crate::workload::{Action, Fault};
+use crate::workload::{Action, Fault, Target};
 
 /// How long a restart waits for the previous process.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// How long a rolling restart waits for the daemons of its previous step.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
+
 impl Run<'_> {
+    /// Has the role of `ordercast wait` in a rolling restart.
+    fn wait_for_restarted_daemons(&mut self) {
+        let Some(record) = self.faults.last().filter(|record| record.end_ns.is_some()) else { return };
+        let is_ready =
+            |status: &Status| status.state == State::Active && status.is_ring_complete && status.voter_wait_ms == 0;
+        if let Err(error) = self.cluster.wait_for_status(self.list_local_targets(record), READINESS_TIMEOUT, is_ready) {
+            self.add_failure(format!("a restarted daemon is not ready: {error:#}"));
+        }
+    }
+
     /// Returns the targets of the faults in force whose action satisfies `is_selected`.
     pub(super) fn list_affected_daemons(&self, is_selected: impl Fn(Action) -> bool) -> Vec<usize> {
         let records = self.faults.iter().filter(|record| record.end_ns.is_none() && is_selected(record.fault.action));
@@ -27,6 +40,9 @@ impl Run<'_> {
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault) -> Result<()> {
+        if fault.target == Target::Next {
+            self.wait_for_restarted_daemons();
+        }
         let replicas = self.observer.poll_cluster(&self.cluster, self.clock, &self.faults);
         let merge = |left: (Option<_>, Option<_>), right: (_, _)| (left.0.or(right.0), left.1.or(right.1));
         let (replicas, last_replicas) =

@@ -29,6 +29,10 @@ connection.close(Some(std::time::Duration::from_secs(15)))?;
         self.poll_last_confirmation(self.last_send_bytes)
     }
 
+    pub(crate) fn discard_events(&mut self) {
+        self.channel.discard_events();
+    }
+
     /// Like [`Connection::poll_confirmation`], but discards events, which would otherwise exceed the receive limit.
     pub(crate) fn poll_last_confirmation(&mut self, awaited_bytes: u64) -> Result<bool> {
         if self.require_owner().is_err() {

@@ -4,6 +4,7 @@ mod close;
 mod receive;
 mod send;
 mod sharing;
+mod subscribe;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
@@ -11,9 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ordercast_wire::cursor::Cursor;
-use ordercast_wire::handshake::Welcome;
+use ordercast_wire::handshake::{Grant, Welcome};
 
 pub(crate) use self::send::check_joinable_group;
+pub(crate) use self::subscribe::{MAX_TARGET_BYTES, check_targets};
 use crate::channel::Channel;
 use crate::poller::{Poller, Readiness};
 use crate::views::Views;
@@ -36,7 +38,12 @@ pub struct Connection {
     has_raw_descriptors: AtomicBool,
     views: Option<Box<Views>>,
     identity: Member,
-    generation: u64,
+    grant: Grant,
+    last_cursor: Option<Cursor>,
+    has_tail_marker: bool,
+    /// Whether it has accepted a join or a subscription.
+    has_joined: bool,
+    request_count: u64,
     /// Total cost of the accepted requests.
     sent_bytes: u64,
     /// The value of `sent_bytes` after the last accepted send.
@@ -66,7 +73,7 @@ let connection = Connection::connect(socket_path)?;
         ConnectOptions::new().connect(socket_path)
     }
 
-    pub(crate) fn new(channel: Channel, welcome: &Welcome, generation: u64, tracks_views: bool) -> Self {
+    pub(crate) fn new(channel: Channel, welcome: &Welcome, grant: Grant, tracks_views: bool) -> Self {
         Self {
             channel,
             poller: None,
@@ -74,7 +81,11 @@ let connection = Connection::connect(socket_path)?;
             has_raw_descriptors: AtomicBool::new(false),
             views: tracks_views.then(Box::default),
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
-            generation,
+            grant,
+            last_cursor: None,
+            has_tail_marker: false,
+            has_joined: false,
+            request_count: 0,
             sent_bytes: 0,
             last_send_bytes: 0,
             send_window_bytes: welcome.send_window_bytes.into(),
@@ -111,7 +122,7 @@ let text = connection.get_cursor(view.position).to_string();
 assert_eq!(text.parse(), Ok(Cursor { generation: view.generation, position: view.position }));
 "#)]
     pub fn get_cursor(&self, position: u64) -> Cursor {
-        Cursor { generation: self.generation, position }
+        Cursor { generation: self.grant.generation, position }
     }
 
     /// Returns the destination name that addresses only this connection.

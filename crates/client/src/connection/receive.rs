@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Connection, Event, EventRef, Member, Result, example};
+use crate::{Connection, Cursor, Event, EventRef, Member, Result, SubscriptionEvent, example};
 
 impl Connection {
     /// Waits for the next event, for at most `timeout`.
@@ -110,6 +110,11 @@ assert_eq!(names, [connection.get_name()]);
         Ok(true)
     }
 
+    /// Makes the events that were taken cease to count against the receive limit.
+    pub(crate) fn release_events(&mut self) {
+        self.channel.release_events();
+    }
+
     pub(crate) fn take_owned_event(&mut self) -> Result<Event> {
         let event = self.take_event()?.try_into()?;
         self.channel.release_events();
@@ -118,6 +123,22 @@ assert_eq!(names, [connection.get_name()]);
 
     #[inline]
     pub(crate) fn take_event(&mut self) -> Result<EventRef<'_>> {
-        self.channel.take_event(self.views.as_deref_mut(), self.identity.connection_id)
+        let event = self.channel.take_event(self.views.as_deref_mut(), self.identity.connection_id)?;
+        let position = match event {
+            EventRef::Message(message) | EventRef::Subscription(SubscriptionEvent::Replayed(message)) => {
+                message.position
+            }
+            EventRef::View(view) => view.position,
+            EventRef::Subscription(SubscriptionEvent::Progress { position, .. }) => position,
+            // `Subscription` is no cursor, because it can precede the report of a gap.
+            _ => {
+                self.has_tail_marker |= event == EventRef::TailMarker;
+                return Ok(event);
+            }
+        };
+        if !self.has_tail_marker {
+            self.last_cursor = Some(Cursor { generation: self.grant.generation, position });
+        }
+        Ok(event)
     }
 }

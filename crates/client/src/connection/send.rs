@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use ordercast_wire::event::parse_direct_address;
 use ordercast_wire::frame::write_header;
 use ordercast_wire::limits::{DIRECT_ADDRESS_PREFIX, MAX_GROUP_NAME_BYTES, MAX_GROUPS_PER_SEND, MAX_PAYLOAD_BYTES};
+use ordercast_wire::predecessor::Predecessor;
 use ordercast_wire::request::{Content, Request};
 use ordercast_wire::session::{ClientFrame, SEND_FRAME, get_frame_cost_bytes};
 
-use crate::{Connection, Error, Refusal, Result, Service, example};
+use crate::{Connection, Error, Refusal, Result, Service, Start, Target, example};
 
 impl Connection {
     /// Sends `payload` once to each member of any of `groups`, without waiting. The sender need not be a member.
@@ -72,7 +73,9 @@ assert!(matches!(connection.receive(None)?, Event::View(view) if view.snapshot.l
 "#)]
     pub fn join(&mut self, group: &str) -> Result<()> {
         check_joinable_group(group)?;
-        self.change_membership(group, Request::Join(group))
+        self.change_membership(group, Request::Join(group))?;
+        self.has_joined = true;
+        Ok(())
     }
 
     /// Requests the end of the membership of `group`, without waiting. It ends with the connection's own leave view.
@@ -170,6 +173,48 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         self.channel.exceeded_max_lease_ms
     }
 
+    pub(crate) fn get_reported_denial_count(&self) -> u64 {
+        self.channel.reported_denial_count
+    }
+
+    pub(crate) fn get_request_count(&self) -> u64 {
+        self.request_count
+    }
+
+    pub(crate) fn has_sent_message(&self) -> bool {
+        self.last_send_bytes > 0
+    }
+
+    /// Returns the frame of the last send, without its payload.
+    pub(crate) fn get_frame_head(&self) -> &[u8] {
+        &self.frame_head
+    }
+
+    /// `frame` is one that another connection has accepted.
+    pub(crate) fn resend_frame(&mut self, frame: &[u8]) -> Result<()> {
+        self.frame_head.clear();
+        self.submit_frame(frame, true)?;
+        self.last_send_bytes = self.sent_bytes;
+        Ok(())
+    }
+
+    /// The frame has no cost, and is no request.
+    pub(crate) fn request_outcome(&mut self, predecessor: Predecessor) -> Result<()> {
+        self.channel.prepare_request()?;
+        self.frame_head.clear();
+        predecessor.write(&mut self.frame_head);
+        self.channel.send_frame(&self.frame_head, &[])
+    }
+
+    pub(crate) fn change_target(&mut self, target: &Target, is_join: bool) -> Result<()> {
+        match (target, is_join) {
+            (Target::Group(group), true) => self.join(group),
+            (Target::Group(group), false) => self.leave(group),
+            (Target::Prefix(_), true) => self.subscribe(Start::Now, std::slice::from_ref(target)),
+            (Target::Prefix(prefix), false) => self.unsubscribe(prefix),
+        }
+    }
+
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes
     }
@@ -187,7 +232,7 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
     }
 
     /// Accepts or refuses the frame `frame_head` + `payload`.
-    fn submit_frame(&mut self, payload: &[u8], is_message: bool) -> Result<()> {
+    pub(super) fn submit_frame(&mut self, payload: &[u8], is_message: bool) -> Result<()> {
         self.channel.prepare_request()?;
         let result = match self.find_refusal(is_message) {
             Ok(None) => self.channel.send_frame(&self.frame_head, payload),
@@ -199,6 +244,7 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
             Err(Error::Refused(refusal)) => return Err(self.channel.record_refusal(refusal)),
             Err(error) => return Err(self.channel.record_error(error)),
         }
+        self.request_count += 1;
         Ok(())
     }
 

@@ -72,16 +72,19 @@ impl AsyncReconnectingConnection {
 
     /// Like [`ReconnectingConnection::close`]. Dropping the future disconnects at once.
     pub async fn close(mut self) -> Result<()> {
-        let Some(awaited_bytes) = self.inner.prepare_close()? else { return Ok(()) };
-        while let Some(connection) = &mut self.inner.connection
-            && !connection.poll_last_confirmation(awaited_bytes)?
-        {
+        let has_report = self.inner.prepare_close()?;
+        while has_report && !self.inner.poll_close()? {
             self.wait_for_credit().await?;
         }
         Ok(())
     }
 
     async fn wait_for_credit(&mut self) -> Result<()> {
+        if self.inner.needs_read_ahead() {
+            self.registration.wait_for_edge().await?;
+            self.has_unconsumed_edge = true;
+            return Ok(());
+        }
         if !std::mem::take(&mut self.has_unconsumed_edge) {
             self.registration.wait_for_edge().await?;
         }

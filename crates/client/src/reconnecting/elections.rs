@@ -102,7 +102,10 @@ impl Elections {
         if !group.ends_with(GROUP_SUFFIX) {
             return false;
         }
-        let Some(election) = self.by_group.get_mut(group).filter(|_| !is_superseded_view) else { return true };
+        let is_replayed = matches!(event, Event::Message(message) if message.is_replayed);
+        let Some(election) = self.by_group.get_mut(group).filter(|_| !is_superseded_view && !is_replayed) else {
+            return true;
+        };
         if let Event::Message(message) = event {
             if message.service == Service::Safe {
                 election.record_reservation(&message.payload);

@@ -7,9 +7,10 @@ mod connector;
 mod election;
 mod elections;
 mod memberships;
+mod read_ahead;
 mod requests;
+mod resumption;
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -22,13 +23,19 @@ pub use asynchronous::AsyncReconnectingConnection;
 use connector::Connector;
 use elections::{Elections, read_clock};
 use memberships::Memberships;
+use read_ahead::ReadAhead;
 pub use requests::DEFAULT_LEASE;
+use resumption::Resumption;
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 
 use crate::fork::ProcessToken;
 use crate::poller::convert_duration;
-use crate::{ConnectOptions, Connection, Error, Event, Member, NoticeReason, RejectReason, Result, example};
+use crate::send_log::SendLog;
+use crate::{
+    ConnectOptions, Connection, Cursor, Error, Event, EventRef, Member, NoticeReason, RejectReason, Result, Start,
+    Target, example,
+};
 
 /// One call consumes at most this many events of elections, so that its caller can check a timeout.
 const MAX_CONSUMED_EVENT_COUNT: usize = 4096;
@@ -43,7 +50,12 @@ pub enum ReconnectingEvent {
     Received(Event),
     /// The connection has ended. The application misses each group's events from here until its next own join view.
     /// Of the sends with an id in `unknown_sends`, a prefix is delivered. Every earlier send is ordered or denied.
+    ///
+    /// With [`resume`](ConnectOptions::resume), it misses only views and direct messages, and `unknown_sends` is empty.
     ConnectionLost { cause: Error, unknown_sends: Range<u64> },
+    /// The cluster does not remember which sends of an earlier connection it has ordered, so they are not resent.
+    /// Of the sends with an id in `unknown_sends`, a prefix is delivered. Only a resuming connection gets this.
+    OutcomeUnknown { unknown_sends: Range<u64> },
     /// An attempt to connect failed, for another reason than the previous attempt. The attempts continue.
     ConnectFailed { cause: Error },
     /// This connection leads `election`. `token` exceeds the fencing token of every earlier term.
@@ -52,7 +64,8 @@ pub enum ReconnectingEvent {
     Deposed { election: String, token: u64 },
 }
 
-/// A connection that reconnects and rejoins its groups during its receive calls. It never resends a message.
+/// A connection that reconnects and rejoins its groups during its receive calls. Only with
+/// [`resume`](ConnectOptions::resume) does it replay and resend messages.
 ///
 #[doc = example!(r#"
 let mut connection = ReconnectingConnection::new(socket_path, ConnectOptions::new())?;
@@ -82,10 +95,11 @@ pub struct ReconnectingConnection {
     has_unsent_change: bool,
     /// Whether a call has failed with `NotConnected` since the last connection was opened.
     has_reported_end: bool,
-    next_send_id: u64,
-    /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
-    /// The send window bounds their number.
-    unconfirmed_offsets: VecDeque<u64>,
+    /// That of the latest connection.
+    generation: u64,
+    sends: SendLog,
+    resumption: Option<Resumption>,
+    read_ahead: ReadAhead,
     elections: Elections,
 }
 
@@ -94,6 +108,10 @@ impl ReconnectingConnection {
     pub fn new(socket_path: impl Into<PathBuf>, options: ConnectOptions) -> Result<Self> {
         Ok(Self {
             owner: ProcessToken::new()?,
+            generation: 0,
+            sends: SendLog::new(options.resumes),
+            resumption: options.resumes.then(Resumption::new),
+            read_ahead: ReadAhead::default(),
             connector: Connector::new(socket_path.into(), options)?,
             connection: None,
             reported_failure: None,
@@ -102,8 +120,6 @@ impl ReconnectingConnection {
             memberships: Memberships::default(),
             has_unsent_change: false,
             has_reported_end: false,
-            next_send_id: 0,
-            unconfirmed_offsets: VecDeque::new(),
             elections: Elections::default(),
         })
     }
@@ -111,6 +127,19 @@ impl ReconnectingConnection {
     /// Returns the current connection, for its name, its id and the members of its groups.
     pub fn get_connection(&self) -> Option<&Connection> {
         self.connection.as_ref()
+    }
+
+    /// Like [`Connection::get_cursor`], for the events of the connection of the last received `Connected`.
+    pub fn get_cursor(&self, position: u64) -> Cursor {
+        Cursor {
+            generation: self.read_ahead.get_first_entry().map_or(self.generation, |entry| entry.generation),
+            position,
+        }
+    }
+
+    /// Like [`Connection::get_last_cursor`]. With [`resume`](ConnectOptions::resume), it outlasts each connection.
+    pub fn get_last_cursor(&self) -> Option<Cursor> {
+        self.read_ahead.get_first_entry().map_or_else(|| self.get_stream_cursor(), |entry| entry.cursor)
     }
 
     /// Returns a descriptor for `poll`, `select` or `epoll`, which is the same for all connections.
@@ -134,21 +163,41 @@ impl ReconnectingConnection {
                 return Ok(event);
             }
             let elapsed = start.get_or_insert_with(Instant::now).elapsed();
-            let remaining_time = timeout.map(|timeout| timeout.saturating_sub(elapsed));
-            if remaining_time == Some(Duration::ZERO) {
-                return Err(Error::Timeout);
-            }
-            let mut descriptors = [PollFd::new(&self.connector, PollFlags::IN)];
-            match rustix::event::poll(&mut descriptors, remaining_time.map(convert_duration).as_ref()) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(io::Error::from(error).into()),
-            }
+            self.wait_for_descriptor(timeout.map(|timeout| timeout.saturating_sub(elapsed)))?;
         }
     }
 
     /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         self.owner.require_owner()?;
+        match self.read_ahead.take_event()? {
+            None => self.poll_event(),
+            event => Ok(event),
+        }
+    }
+
+    /// Fails only if `timeout` is zero, so that the caller has one more attempt after a wait.
+    fn wait_for_descriptor(&self, timeout: Option<Duration>) -> Result<()> {
+        if timeout == Some(Duration::ZERO) {
+            return Err(Error::Timeout);
+        }
+        let mut descriptors = [PollFd::new(&self.connector, PollFlags::IN)];
+        match rustix::event::poll(&mut descriptors, timeout.map(convert_duration).as_ref()) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(io::Error::from(error).into()),
+        }
+    }
+
+    /// Returns the cursor after the events that the application has received or that a request has read ahead.
+    fn get_stream_cursor(&self) -> Option<Cursor> {
+        let cursor = self.connection.as_ref().and_then(Connection::get_last_cursor);
+        match self.resumption.as_ref().map(|resumption| resumption.start) {
+            Some(Start::After(start)) => cursor.or(Some(start)),
+            _ => cursor,
+        }
+    }
+
+    fn poll_event(&mut self) -> Result<Option<ReconnectingEvent>> {
         for _ in 0..MAX_CONSUMED_EVENT_COUNT {
             if let Some(connection) = &mut self.connection {
                 self.elections.scan_if_due(connection);
@@ -158,15 +207,22 @@ impl ReconnectingConnection {
             }
             let Some(connection) = &mut self.connection else { return self.poll_connector() };
             let own_id = connection.get_connection_id();
-            match connection.try_receive() {
-                Ok(Some(event)) => {
-                    if !matches!(event, Event::Message(_)) {
-                        if let Some(refused_group) = self.memberships.handle_event(&event, own_id) {
-                            self.elections.remove_election(refused_group);
-                        }
-                        let _ = self.submit_pending_joins(false);
+            let result = match connection.try_receive_ref() {
+                Ok(Some(EventRef::Outcome(outcome))) => {
+                    let result = self.sends.handle_outcome(outcome);
+                    let _ = self.submit_pending_joins(false);
+                    match result {
+                        Ok(0) => continue,
+                        Ok(count) => return Err(Error::SendsDenied { count }),
+                        Err(unknown_sends) => return Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })),
                     }
-                    if !self.elections.handle_event(&event, own_id, self.memberships.is_superseded_view(&event)) {
+                }
+                result => result.and_then(|event| Ok(event.map(Event::try_from).transpose()?)),
+            };
+            match result {
+                Ok(Some(event)) => {
+                    connection.release_events();
+                    if !self.handle_event(&event, own_id) {
                         return Ok(Some(ReconnectingEvent::Received(event)));
                     }
                 }
@@ -196,6 +252,24 @@ impl ReconnectingConnection {
         Ok(self.elections.events.pop_front())
     }
 
+    /// Returns whether `event` is not for the application.
+    fn handle_event(&mut self, event: &Event, own_id: u64) -> bool {
+        if let Event::Message(message) = event {
+            if self.resumption.as_ref().is_some_and(|resumption| resumption.is_ignored_message(message)) {
+                return true;
+            }
+        } else {
+            if let Some((target, is_refused)) = self.memberships.handle_event(event, own_id) {
+                if let (Target::Group(group), true) = (&target, is_refused) {
+                    self.elections.remove_election(group);
+                }
+                self.resumption.iter_mut().for_each(|resumption| resumption.handle_removal(&target));
+            }
+            let _ = self.submit_pending_joins(false);
+        }
+        self.elections.handle_event(event, own_id, self.memberships.is_superseded_view(event))
+    }
+
     fn set_wakeup(&mut self, deadline: Option<Duration>) {
         if self.connection.is_some() && (deadline.is_some() || self.is_wakeup_set) {
             self.connector.set_wakeup_delay(deadline.map(|deadline| deadline.saturating_sub(read_clock())));
@@ -208,14 +282,17 @@ impl ReconnectingConnection {
         if matches!(cause, Error::Disconnected(NoticeReason::SlowReader)) {
             self.memberships.handle_overflow();
         }
-        self.discard_confirmed_offsets();
-        let unknown_sends = self.next_send_id - self.unconfirmed_offsets.len() as u64..self.next_send_id;
-        self.unconfirmed_offsets.clear();
+        let Some(mut connection) = self.connection.take() else { return Ok(()) };
+        self.sends.discard_confirmed_sends(&connection);
+        // The daemon counts a denial before it confirms the send, so this covers every discarded send.
+        let result = connection.check_denials();
+        let unknown_sends = self.sends.handle_end(&connection);
+        if let Some(resumption) = &mut self.resumption {
+            let receives_own_messages = self.connector.options.receives_own_messages;
+            resumption.handle_end(&connection, self.memberships.has_targets(), receives_own_messages);
+        }
         self.elections.withdraw_candidacies();
         self.elections.events.push_back(ReconnectingEvent::ConnectionLost { cause, unknown_sends });
-        let Some(mut connection) = self.connection.take() else { return Ok(()) };
-        // The daemon counts a denial before it confirms the send, so this covers every send before `unknown_sends`.
-        let result = connection.check_denials();
         self.connector.discard_connection(connection);
         result
     }
@@ -223,11 +300,25 @@ impl ReconnectingConnection {
     fn poll_connector(&mut self) -> Result<Option<ReconnectingEvent>> {
         match self.connector.poll_attempt() {
             None => Ok(None),
-            Some(Ok(connection)) => {
+            Some(Ok(mut connection)) => {
+                self.memberships.start_rejoin();
+                let open_connection = |resumption: &mut Resumption| {
+                    resumption.open_connection(&mut connection, &mut self.memberships, &self.sends)
+                };
+                // A receive reports the end of the connection.
+                if let Some(Err(error)) = self.resumption.as_mut().map(open_connection)
+                    && !error.is_ending()
+                {
+                    self.connector.discard_connection(connection);
+                    return Err(error);
+                }
+                self.generation = connection.get_cursor(0).generation;
+                // It must hold the rest of one connection's events, and the start of the next one's replay.
+                self.read_ahead.max_event_bytes = 2 * connection.get_receive_limit_bytes();
+                self.read_ahead.is_connection_closing = false;
                 let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
                 (self.connection, self.reported_failure, self.has_unsent_change) = (Some(connection), None, false);
                 self.has_reported_end = false;
-                self.memberships.start_rejoin();
                 let _ = self.submit_pending_joins(false);
                 Ok(Some(ReconnectingEvent::Connected { member: Member { connection_id, is_suspended: false, name } }))
             }

@@ -55,6 +55,8 @@ pub fn check_decoders(frame: &[u8]) {
         }
         Ok(EventRef::JoinRefused { group, .. }) => assert!(frame.ends_with(group.as_bytes())),
         Ok(EventRef::TailMarker) => assert_eq!(frame[HEADER_BYTES - 1], TAIL_MARKER_FRAME),
+        Ok(EventRef::Subscription(event)) => assert_eq!(SubscriptionEvent::decode(frame), Ok(event)),
+        Ok(EventRef::Outcome(outcome)) => assert_eq!(Outcome::decode(frame), Ok(outcome)),
         Err(_) => {}
     }
 }

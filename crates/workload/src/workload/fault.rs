@@ -25,6 +25,7 @@ pub enum Target {
     TokenHolder,
     Leader,
     Previous,
+    Next,
     Replica,
     Leaf,
     RingMajority,

@@ -29,6 +29,8 @@ pub struct Workload {
     #[serde(default)]
     pub failure_domain_count: usize,
     pub liveness_timeout_s: Option<f64>,
+    #[serde(default)]
+    pub resuming_client_share: f64,
     pub payload_bytes: Vec<PayloadRange>,
     pub network: Network,
     #[serde(rename = "group_class")]
@@ -161,6 +163,11 @@ impl Workload {
     /// The inverse of [`Self::get_daemon_index`].
     pub fn list_client_indices(&self, daemon_index: usize) -> impl Iterator<Item = usize> + use<> {
         (daemon_index..self.client_count).step_by(self.daemon_count)
+    }
+
+    /// The multiples of the golden ratio spread these clients evenly over the daemons, at any share.
+    pub fn is_resuming_client(&self, client_index: u32) -> bool {
+        f64::from(client_index.wrapping_mul(0x9e37_79b9)) < self.resuming_client_share * 2_f64.powi(32)
     }
 
     pub fn get_failure_domain_index(&self, daemon_index: usize) -> Option<usize> {

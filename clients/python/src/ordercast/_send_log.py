@@ -1,0 +1,83 @@
+"""A client's unconfirmed sends, across its connections. It does no I/O."""
+
+from collections import deque
+from typing import NamedTuple
+
+from . import _codec
+from ._session import Outcome, Session
+
+
+class _Entry(NamedTuple):
+    """A send, as the connection that has accepted it has counted it."""
+
+    frame: bytes
+    request_index: int
+    end_bytes: int
+    """That connection's total request cost after it."""
+
+
+class SendLog:
+    """The send window bounds its size. The Rust library has the same rules in `send_log.rs`."""
+
+    def __init__(self, keeps_frames: bool) -> None:
+        self._keeps_frames = keeps_frames
+        self.next_send_id = 0
+        # With the current connection, or with the predecessor.
+        self._submitted: deque[_Entry] = deque()
+        self.unsent_frames: deque[bytes] = deque()
+        """The later sends, which have to be resent."""
+        self.predecessor_frame: bytes | None = None
+        """Names the connection whose outcome is awaited."""
+        self._reported_denial_count = 0
+
+    def is_empty(self) -> bool:
+        return not self._submitted and not self.unsent_frames
+
+    def record_send(self, frame: bytes, request_index: int, end_bytes: int) -> int:
+        """Returns the send's id. Nothing may wait to be resent."""
+        entry = tuple.__new__(_Entry, (frame if self._keeps_frames else b"", request_index, end_bytes))
+        # No signal handler can run between these two statements.
+        self.next_send_id += 1
+        self._submitted.append(entry)
+        return self.next_send_id - 1
+
+    def record_resend(self, request_index: int, end_bytes: int) -> None:
+        """The current connection has accepted the first of `unsent_frames`."""
+        entry = _Entry(self.unsent_frames[0], request_index, end_bytes)
+        # No signal handler can run between these two statements.
+        del self.unsent_frames[0]
+        self._submitted.append(entry)
+
+    def discard_confirmed_sends(self, session: Session) -> None:
+        submitted = self._submitted
+        while submitted and submitted[0].end_bytes <= session.confirmed_bytes and self.predecessor_frame is None:
+            submitted.popleft()
+
+    def handle_end(self, session: Session) -> range:
+        """Returns the ids of the sends with an unknown outcome, which is none with `keeps_frames`. It is idempotent."""
+        self.discard_confirmed_sends(session)
+        if not self._keeps_frames:
+            # The daemon discards an incomplete last frame, and its send raises an error.
+            first_id = self.next_send_id - len(self._submitted)
+            return range(first_id, first_id + sum(entry.end_bytes <= session.sent_bytes for entry in self._submitted))
+        if self._submitted and self.predecessor_frame is None and session.member is not None:
+            self._reported_denial_count = session.reported_denial_count
+            self.predecessor_frame = _codec.encode_predecessor(session.generation, session.member.connection_id)
+        return range(self.next_send_id, self.next_send_id)
+
+    def start_connection(self) -> None:
+        if not self._keeps_frames:
+            self._submitted.clear()
+
+    def preview_outcome(self, outcome: Outcome) -> tuple[range | None, bool]:
+        """Returns the ids of the sends that are given up, and whether the predecessor has an unreported denial."""
+        if outcome.request_count is None:
+            return range(self.next_send_id - len(self._submitted) - len(self.unsent_frames), self.next_send_id), False
+        return None, outcome.denied_send_count > self._reported_denial_count
+
+    def handle_outcome(self, outcome: Outcome) -> None:
+        frames = deque[bytes]()
+        if (request_count := outcome.request_count) is not None:
+            frames.extend(entry.frame for entry in self._submitted if entry.request_index >= request_count)
+            frames.extend(self.unsent_frames)
+        self._submitted, self.unsent_frames, self.predecessor_frame = deque(), frames, None

@@ -1,0 +1,124 @@
+//! The events that a request of a resuming connection reads, because the next connection or an outcome is behind them.
+
+use std::collections::VecDeque;
+
+use super::{ReconnectingConnection, ReconnectingEvent};
+use crate::{Cursor, Error, Event, Member, Refusal, Result};
+
+/// What an event and each of its names take besides their bytes.
+const OVERHEAD_BYTES: usize = 64;
+
+#[derive(Debug)]
+pub struct Entry {
+    event: ReconnectingEvent,
+    /// The last cursor and the latest connection's generation before the event.
+    pub cursor: Option<Cursor>,
+    pub generation: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct ReadAhead {
+    entries: VecDeque<Entry>,
+    event_bytes: usize,
+    pub max_event_bytes: usize,
+    /// The denied sends that no call has reported.
+    denial_count: u64,
+    /// Whether the current connection accepts no more requests, although its events have not ended.
+    pub is_connection_closing: bool,
+    /// Whether the application has called `close`.
+    pub is_discarding: bool,
+}
+
+impl ReadAhead {
+    pub fn take_event(&mut self) -> Result<Option<ReconnectingEvent>> {
+        self.check_denials()?;
+        let Some(Entry { event, .. }) = self.entries.pop_front() else { return Ok(None) };
+        self.event_bytes -= get_event_bytes(&event);
+        Ok(Some(event))
+    }
+
+    pub fn get_first_entry(&self) -> Option<&Entry> {
+        self.entries.front()
+    }
+
+    pub fn check_denials(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.denial_count) {
+            0 => Ok(()),
+            count => Err(Error::SendsDenied { count }),
+        }
+    }
+
+    /// A program that never receives keeps only a few events, however often it reconnects.
+    fn push_event(&mut self, event: ReconnectingEvent, cursor: Option<Cursor>, generation: u64) {
+        use ReconnectingEvent::{ConnectFailed, Connected, ConnectionLost};
+        match (self.entries.back_mut().map(|entry| &mut entry.event), event) {
+            (Some(last @ ConnectFailed { .. }), event @ ConnectFailed { .. }) => *last = event,
+            (Some(Connected { .. }), ConnectionLost { .. }) => {
+                self.event_bytes -= self.entries.pop_back().map_or(0, |entry| get_event_bytes(&entry.event));
+            }
+            (_, event) => {
+                self.event_bytes += get_event_bytes(&event);
+                self.entries.push_back(Entry { event, cursor, generation });
+            }
+        }
+    }
+}
+
+fn get_event_bytes(event: &ReconnectingEvent) -> usize {
+    let get_member_bytes = |member: &Member| OVERHEAD_BYTES + member.name.len();
+    OVERHEAD_BYTES
+        + match event {
+            ReconnectingEvent::Received(Event::Message(message)) => {
+                message.payload.len()
+                    + message.sender.name.len()
+                    + message.groups.iter().map(String::len).sum::<usize>()
+            }
+            ReconnectingEvent::Received(Event::View(view)) => {
+                view.changed.iter().chain(&view.snapshot).map(get_member_bytes).sum()
+            }
+            _ => 0,
+        }
+}
+
+impl ReconnectingConnection {
+    /// Whether the connection resumes, and has to read events before it can make a request.
+    pub(super) fn needs_read_ahead(&self) -> bool {
+        self.resumption.is_some()
+            && (self.read_ahead.is_connection_closing
+                || self.sends.is_awaiting_outcome()
+                || !self.connection.as_ref().is_some_and(|connection| connection.is_open()))
+    }
+
+    /// Reads events until a request is possible. After a refusal, the descriptor signals when to retry.
+    pub(super) fn restore_connection(&mut self) -> Result<()> {
+        self.owner.require_owner()?;
+        let mut has_read = false;
+        while self.needs_read_ahead() {
+            if self.read_ahead.event_bytes > self.read_ahead.max_event_bytes && !self.read_ahead.is_discarding {
+                return Err(Error::ReceiveBufferFull);
+            }
+            let (cursor, generation) = (self.get_stream_cursor(), self.generation);
+            match self.poll_event() {
+                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
+                    return Err(Error::OutcomeUnknown { unknown_sends });
+                }
+                Ok(Some(_)) if self.read_ahead.is_discarding => {}
+                Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
+                Ok(None) => break,
+                Err(Error::SendDenied { .. }) => self.read_ahead.denial_count += 1,
+                Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
+                // The next claim with that lease is denied too.
+                Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
+                Err(error) => return Err(error),
+            }
+            has_read = true;
+        }
+        if let Some(connection) = &self.connection {
+            self.sends.discard_confirmed_sends(connection);
+        }
+        if has_read && let Some(connection) = &self.connection {
+            connection.signal_waiters();
+        }
+        if self.needs_read_ahead() { Err(Error::Refused(Refusal::Reconnecting)) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a resuming connection repeats on its next connection: one subscription, the sends, and the leaves between them.
+//!
+//! clients/python has the same rules in `_resumption.py`.
+
+use std::collections::{HashMap, VecDeque};
+
+use ordercast_wire::handshake::capability;
+use ordercast_wire::lease::GROUP_SUFFIX;
+
+use super::memberships::Memberships;
+use crate::connection::{MAX_TARGET_BYTES, check_targets};
+use crate::send_log::SendLog;
+use crate::{Connection, Error, Message, Refusal, Result, Start, Target};
+
+const MAX_CHANGE_COUNT: usize = 1 << 17;
+const MAX_FORMER_ID_COUNT: usize = 1024;
+
+/// A join or leave that precedes the send `send_id`.
+#[derive(Debug)]
+struct Change {
+    send_id: u64,
+    target: Target,
+    is_join: bool,
+}
+
+#[derive(Debug)]
+pub struct Resumption {
+    /// Where the next connection's messages begin.
+    pub start: Start,
+    /// Whether the current connection has subscribed, so that it gets a cursor even while its groups are idle.
+    is_subscribed: bool,
+    /// The leaves without a view, each with its `send_id`. The messages up to that view are still due.
+    unanswered_leaves: HashMap<Target, u64>,
+    /// The changes that the current connection has yet to accept.
+    changes: VecDeque<Change>,
+    /// An upper bound of the size of the next subscription.
+    target_bytes: usize,
+    /// The ids of the latest ended connections that have sent, if the client does not receive its own messages.
+    former_ids: VecDeque<u64>,
+}
+
+impl Resumption {
+    pub fn new() -> Self {
+        Self {
+            start: Start::Now,
+            is_subscribed: false,
+            unanswered_leaves: HashMap::new(),
+            changes: VecDeque::new(),
+            target_bytes: 0,
+            former_ids: VecDeque::new(),
+        }
+    }
+
+    /// Makes the first requests of `connection`. The past of an election has no use, so it is joined later.
+    pub fn open_connection(
+        &mut self,
+        connection: &mut Connection,
+        memberships: &mut Memberships,
+        sends: &SendLog,
+    ) -> Result<()> {
+        connection.require_capability(capability::SUBSCRIPTIONS | capability::RESENDING)?;
+        let (elections, mut targets): (Vec<_>, Vec<_>) =
+            memberships.pending_joins.drain(..).rev().partition(is_election);
+        targets.extend(self.unanswered_leaves.keys().cloned());
+        targets.iter().chain(&elections).for_each(|target| memberships.record_join(target.clone()));
+        let leaves = self.unanswered_leaves.iter().map(|(target, &send_id)| (send_id, target.clone(), false));
+        let joins = elections.into_iter().map(|target| (sends.get_next_send_id(), target, true));
+        self.changes =
+            leaves.chain(joins).map(|(send_id, target, is_join)| Change { send_id, target, is_join }).collect();
+        self.changes.make_contiguous().sort_by_key(|change| change.send_id);
+        self.is_subscribed = !targets.is_empty();
+        if self.is_subscribed {
+            connection.subscribe(self.start, &targets)?;
+        } else {
+            self.start = Start::Now;
+        }
+        sends.request_outcome(connection)
+    }
+
+    pub fn handle_end(&mut self, connection: &Connection, has_targets: bool, receives_own_messages: bool) {
+        self.changes.clear();
+        if !has_targets && self.unanswered_leaves.is_empty() {
+            self.start = Start::Now;
+        } else if let Some(cursor) = connection.get_last_cursor().filter(|_| self.is_subscribed) {
+            self.start = Start::After(cursor);
+        }
+        if !receives_own_messages && connection.has_sent_message() {
+            self.former_ids.truncate(MAX_FORMER_ID_COUNT - 1);
+            self.former_ids.push_front(connection.get_connection_id());
+        }
+    }
+
+    /// The daemon omits only the messages of the current connection.
+    pub fn is_ignored_message(&self, message: &Message) -> bool {
+        message.is_replayed && self.former_ids.contains(&message.sender.connection_id)
+    }
+
+    /// Fails unless `targets` can be added to the next subscription, and to the queue of changes.
+    pub fn reserve_joins(&mut self, targets: &[Target], memberships: &Memberships) -> Result<()> {
+        if self.changes.len() >= MAX_CHANGE_COUNT {
+            return Err(Error::Refused(Refusal::SendWindowFull));
+        }
+        self.target_bytes += targets.iter().map(Target::get_encoded_bytes).sum::<usize>();
+        if self.target_bytes > MAX_TARGET_BYTES {
+            let all_targets = memberships.list_targets().chain(self.unanswered_leaves.keys());
+            let all_targets = all_targets.chain(targets.iter().filter(|target| !memberships.is_joined(target)));
+            check_targets(all_targets.clone())?;
+            self.target_bytes = all_targets.map(Target::get_encoded_bytes).sum();
+        }
+        Ok(())
+    }
+
+    /// Records a join of a new target, or a leave of a joined one. Without a connection, the next one starts from the result.
+    pub fn record_change(&mut self, target: &Target, is_join: bool, send_id: u64, has_connection: bool) {
+        if is_join {
+            self.unanswered_leaves.remove(target);
+        } else if !is_election(target) && (has_connection || self.start != Start::Now) {
+            self.unanswered_leaves.insert(target.clone(), send_id);
+        }
+        if has_connection {
+            self.changes.push_back(Change { send_id, target: target.clone(), is_join });
+        }
+    }
+
+    /// The connection no longer receives `target`, and has no unanswered join of it.
+    pub fn handle_removal(&mut self, target: &Target) {
+        self.unanswered_leaves.remove(target);
+    }
+
+    /// Submits the resent messages and the changes, in the order of the application's calls.
+    pub fn submit_requests(&mut self, connection: &mut Connection, sends: &mut SendLog) -> Result<()> {
+        loop {
+            match self.changes.front().filter(|change| change.send_id <= sends.get_next_submitted_id()) {
+                Some(Change { target, is_join: true, .. }) if !self.is_subscribed && !is_election(target) => {
+                    connection.subscribe(Start::Now, std::slice::from_ref(target))?;
+                    self.is_subscribed = true;
+                }
+                Some(change) => connection.change_target(&change.target, change.is_join)?,
+                None if sends.resend_message(connection)?.is_some() => continue,
+                None => return Ok(()),
+            }
+            self.changes.pop_front();
+        }
+    }
+}
+
+fn is_election(target: &Target) -> bool {
+    matches!(target, Target::Group(group) if group.ends_with(GROUP_SUFFIX))
+}
