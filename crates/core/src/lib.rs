@@ -10,6 +10,7 @@
 //! | `ring` | Orders records in the log, and agrees on the next ring |
 //! | `sequencer` | The state machine that turns the log's records into items |
 //! | `replication` | Carries the log to followers, payloads to replicas, and items to daemons |
+//! | `history` | Stores the recent messages, and replays them |
 //! | `controller` | Detects failures, and assigns the roles |
 //! | `clients` | Turns requests into records, and items into events |
 //! | `replica` | Connects the layers from `ring` to `controller` on a ring member or follower |
@@ -26,6 +27,7 @@ mod controller;
 #[cfg(test)]
 mod fixtures;
 mod format;
+mod history;
 mod node;
 mod replica;
 mod replication;
@@ -50,6 +52,7 @@ pub use format::status;
 #[cfg(feature = "next-version")]
 pub use format::version::next_version::NEXT_BUILD_VERSIONS;
 pub use format::version::{SUPPORTED_VERSIONS, VersionRange};
+pub use history::{ReplayOutput, ReplayPage, Replays};
 pub use node::Node;
 pub use node::discovery::QuorumMark;
 pub use node::host_change::HostChangeError;

@@ -7,8 +7,19 @@ use std::path::Path;
 use regex_lite::Regex;
 use walkdir::WalkDir;
 
-const LAYERS: [&str; 10] =
-    ["base", "format", "transport", "ring", "sequencer", "replication", "controller", "clients", "replica", "node"];
+const LAYERS: [&str; 11] = [
+    "base",
+    "format",
+    "transport",
+    "ring",
+    "sequencer",
+    "replication",
+    "history",
+    "controller",
+    "clients",
+    "replica",
+    "node",
+];
 
 fn get_layer_index(name: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| *layer == name)

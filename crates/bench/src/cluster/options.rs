@@ -10,6 +10,8 @@ use crate::overrides::Override;
 use crate::process::CpuList;
 
 pub(super) const KEY_FILE_NAME: &str = "cluster.key";
+/// The histories of a host's daemons together take at most its memory divided by this.
+const HISTORY_MEMORY_DIVISOR: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -87,6 +89,9 @@ impl ClusterOptions {
             shaper: self.shaper.clone(),
             ..defaults
         };
+        let local_count = self.placement.as_ref().map_or(self.daemon_count, |placement| placement.local_indices.len());
+        let history_budget_bytes = rustix::system::sysinfo().totalram as usize / HISTORY_MEMORY_DIVISOR;
+        config.limits.history_bytes = config.limits.history_bytes.min(history_budget_bytes / local_count.max(1));
         for change in &self.daemon_overrides {
             let document = change.apply_to(toml::Table::try_from(&config)?)?;
             config = document.try_into().with_context(|| format!("cannot set {change} in the daemon configuration"))?;

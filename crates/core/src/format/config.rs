@@ -51,6 +51,10 @@ pub struct Tuning {
     pub send_buffer_bytes: usize,
     /// Bytes that a ring member retains for suspended daemons before it removes the one that lags most.
     pub retention_bytes: usize,
+    /// How long a daemon keeps the messages in its part of the history.
+    pub history_duration: Duration,
+    /// The limit of that part. It shrinks as `retention_bytes` or the caller's receive budget fills.
+    pub history_bytes: usize,
     /// Most group memberships of all local clients together.
     pub max_membership_count: usize,
     /// Size of the cluster's group table beyond which the joins of local clients are refused.
@@ -93,6 +97,8 @@ impl Default for Tuning {
         Self {
             send_buffer_bytes: 4 << 20,
             retention_bytes: 256 << 20,
+            history_duration: Duration::from_secs(60),
+            history_bytes: 512 << 20,
             max_membership_count: 1_000_000,
             max_group_table_bytes: DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,

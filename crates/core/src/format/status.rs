@@ -252,6 +252,17 @@ pub struct Counters {
     pub retained_bytes: u64,
     /// Current number of payloads outside the log that this replica stores.
     pub stored_payload_count: u64,
+    /// Current size of this daemon's part of the history.
+    pub history_bytes: u64,
+    /// Current age of the oldest message in that part.
+    pub history_age_ms: u64,
+    /// Bytes of the history that were sent for replays and copies, and that were copied from other daemons.
+    pub history_sent_bytes: u64,
+    pub history_copied_bytes: u64,
+    /// Messages that replays have read for local clients.
+    pub replayed_message_count: u64,
+    /// Replays of local clients that have ended because messages had expired or were lost.
+    pub history_gap_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

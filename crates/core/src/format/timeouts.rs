@@ -313,6 +313,25 @@ impl Timeouts {
     pub const STOP_REPORT_MARGIN: Timeout = Timeout::from_millis(200);
 }
 
+/// The history.
+impl Timeouts {
+    /// Between the requests of a survey, of which there are three.
+    pub const HISTORY_SURVEY_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// How long its answers are used for new rounds.
+    pub const HISTORY_SURVEY_LIFETIME: Timeout = Timeout::from_millis(2000);
+    /// The first timeout of a read, without its round trips.
+    pub const HISTORY_READ_TIMEOUT: Timeout = Timeout::from_millis(40);
+    /// How long a read waits for a replica to apply its positions.
+    pub const HISTORY_APPLY_WAIT: Timeout = Timeout::from_millis(30);
+    /// How long a range stays incomplete, although every daemon answers, before it counts as lost.
+    pub const HISTORY_LOSS_WAIT: Timeout = Timeout::from_millis(1000);
+    /// Between the repetitions of an offer, and the silence after which it goes to another daemon.
+    pub const HISTORY_OFFER_INTERVAL: Timeout = Timeout::from_millis(50);
+    pub const HISTORY_OFFER_TIMEOUT: Timeout = Timeout::from_millis(500);
+    /// From a change of the ring until its members fill the new ones.
+    pub const HISTORY_REPAIR_DELAY: Timeout = Timeout::from_millis(500);
+}
+
 /// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
 macro_rules! assert_shorter {
     ($($($count:literal *)? $term:ident),+ => $limit:ident) => {
@@ -358,5 +377,8 @@ assert_shorter!(MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => STOP_REPORT_MARGI
 assert_shorter!(2 * PLAN_INTERVAL => MAX_PROMOTION_ANSWER_AGE);
 // A shared address is never promoted between two reports.
 assert_shorter!(DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
+// A replica refuses a read before that is repeated, and an exiting daemon is found before its segments count as lost.
+assert_shorter!(HISTORY_APPLY_WAIT => HISTORY_READ_TIMEOUT);
+assert_shorter!(6 * HISTORY_SURVEY_INTERVAL, HISTORY_OFFER_TIMEOUT => HISTORY_LOSS_WAIT);
 // Batching alone makes no daemon lag.
 assert_shorter!(2 * MAX_BATCH_DELAY => NORMAL_LAG);

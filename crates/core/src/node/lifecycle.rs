@@ -163,6 +163,11 @@ impl Lifecycle {
             (Control::Origin(message), Phase::Participating(participant)) => {
                 participant.handle_origin_message(context, &mut self.clients, source, message)
             }
+            (Control::History { generation, message }, Phase::Participating(participant))
+                if generation == participant.generation =>
+            {
+                participant.handle_history_message(context, self.stop.is_some(), source, message)
+            }
             (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
         }
@@ -198,6 +203,7 @@ impl Lifecycle {
                 self.is_available =
                     context.now - participant.heard_at < context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
             }
+            participant.poll_history(context, self.stop.is_some(), self.is_available);
             let has_failed = !participant.delivery.has_seen_quorum
                 && context.check_deadline(participant.get_quorum_deadline(context));
             // A stopping daemon can submit its requests to another generation only if this one has seen none.

@@ -29,6 +29,7 @@ use crate::format::lease_duration::compute_lease_limit;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::format::timeouts::Timeouts;
+use crate::history::{ReplayOutput, Replays};
 use crate::node::admission::Admission;
 use crate::node::discovery::{QuorumMark, compute_quorum_mark};
 use crate::node::host_change::{HostChangeError, find_mismatch};
@@ -234,6 +235,28 @@ impl Node {
         {
             upstream.corrupt_payloads();
         }
+    }
+
+    /// For tests: changes the messages in this daemon's part of the history.
+    pub fn corrupt_history(&mut self) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase {
+            participant.replica.get_history_store_mut().0.corrupt_messages();
+        }
+    }
+
+    /// For tests: returns the replays of a daemon that [`Node::can_bind_connections`].
+    pub fn get_replays(&mut self) -> Option<&mut Replays> {
+        let Phase::Participating(participant) = &mut self.lifecycle.phase else { return None };
+        Some(&mut participant.history.replays).filter(|_| participant.delivery.has_seen_quorum)
+    }
+
+    /// For tests: delivers the results of those replays. Call [`Node::poll_output`] after it.
+    pub fn deliver_replay_pages(&mut self, now: Time, output: &mut dyn Output, replay_output: &mut dyn ReplayOutput) {
+        self.run_action(now, output, |lifecycle, _, context| {
+            if let Phase::Participating(participant) = &mut lifecycle.phase {
+                participant.history.replays.deliver_pages(context, replay_output);
+            }
+        });
     }
 
     /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.
@@ -634,7 +657,8 @@ impl Node {
     pub fn get_counters(&self) -> Counters {
         let replica = self.lifecycle.get_participant().map(|participant| &participant.replica);
         let member = replica.and_then(Replica::get_member);
-
+        let history = replica.map(Replica::get_history_store);
+        let oldest_time = history.and_then(|store| store.find_oldest_time());
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
             discarded_request_count: self.lifecycle.clients.discarded_request_count as u64,
@@ -642,6 +666,9 @@ impl Node {
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
             retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
             stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
+            history_bytes: history.map_or(0, |store| store.get_memory_bytes() as u64),
+            history_age_ms: oldest_time
+                .map_or(0, |time| (self.lifecycle.clients.caller_time - (time + self.paused)).as_millis() as u64),
             ..self.counters.clone()
         }
     }

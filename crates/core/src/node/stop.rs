@@ -137,7 +137,7 @@ impl Lifecycle {
             _ => return has_timed_out.then_some(NoticeReason::NoQuorum),
         };
         if participant.is_removed && (has_timed_out || !participant.replica.is_awaiting_successor()) {
-            return Some(NoticeReason::DaemonRemoved);
+            return (has_timed_out || participant.has_handed_over_history()).then_some(NoticeReason::DaemonRemoved);
         }
         if has_timed_out || participant.check_generation_end(context) {
             return Some(NoticeReason::NoQuorum);

@@ -33,6 +33,7 @@ use crate::format::record::ControlRecord;
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
 use crate::format::timeouts::Timeouts;
+use crate::history::HistoryStore;
 use crate::replica::item_recovery::read_chunk;
 use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::ItemStore;
@@ -101,6 +102,7 @@ impl ReplicatedState {
             work_bytes += self.sequencer.effects.items.estimate_work_bytes();
             context.counters.applied_item_count += self.sequencer.effects.items.count_items() as u64;
             visit_items(context, &self.sequencer, &self.sequencer.effects.items);
+            self.sequencer.effects.inline_messages.clear();
             self.store.push_items(self.sequencer.effects.items.take_items());
             if self.entry_offset >= entry.len() {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
@@ -163,6 +165,8 @@ pub(crate) struct Replica {
     min_feed_number: u64,
     /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
     former_exchange: Option<(PayloadExchange, Time)>,
+    /// This daemon's part of the history, while no upstream has it.
+    history_store: HistoryStore,
     pub lateness_meter: LatenessMeter,
     keepalives: Keepalives,
     pub witness: Witness,
@@ -178,6 +182,7 @@ impl Replica {
             announcement: None,
             min_feed_number: 0,
             former_exchange: None,
+            history_store: HistoryStore::default(),
             lateness_meter: LatenessMeter::default(),
             keepalives: Keepalives::default(),
             witness: Witness::default(),
@@ -218,12 +223,13 @@ impl Replica {
         if let Some((former, expires_at)) = self.former_exchange.take() {
             exchange.inherit_state(former, expires_at);
         }
-        Upstream::new(context, self.incarnation, replicated, exchange)
+        Upstream::new(context, self.incarnation, replicated, exchange, std::mem::take(&mut self.history_store))
     }
 
     fn discard_upstream(&mut self, context: &Context, mut upstream: Upstream) {
         self.lateness_meter.clear_samples();
         upstream.exchange.end_term();
+        self.history_store = upstream.recorder.into_store();
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.get_absence_limit()));
     }
@@ -289,6 +295,21 @@ impl Replica {
             Stage::Member(member) => Some(&mut member.upstream),
             _ => None,
         }
+    }
+
+    pub fn get_history_store(&self) -> &HistoryStore {
+        self.get_upstream().map_or(&self.history_store, |upstream| &upstream.recorder.store)
+    }
+
+    /// Also returns a replica's sequencer, and the ring that has replaced a former member's.
+    pub fn get_history_store_mut(&mut self) -> (&mut HistoryStore, Option<&Sequencer>, &[Peer]) {
+        let upstream = match &mut self.stage {
+            Stage::Follower(follower) => &mut follower.upstream,
+            Stage::Member(member) => &mut member.upstream,
+            Stage::Retired { ring, .. } => return (&mut self.history_store, None, &ring.config.members),
+            _ => return (&mut self.history_store, None, &[]),
+        };
+        (&mut upstream.recorder.store, Some(&upstream.replicated.sequencer), &[])
     }
 
     fn get_ring_mut(&mut self) -> Option<&mut Ring> {

@@ -20,6 +20,7 @@ use crate::format::messages::load::Load;
 use crate::format::messages::probes::RoundQuery;
 use crate::format::record::{Attachment, ControlRecord, StopReport, is_record_corrupt};
 use crate::format::timeouts::Timeouts;
+use crate::history::{HistoryStore, Recorder};
 use crate::replication::feed::{FeedStatus, Feeds};
 use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::{AwaitedPayload, DaemonStream, Streams};
@@ -41,6 +42,7 @@ pub(crate) struct Upstream {
     pub(super) digest_check: DigestCheck,
     pub feeds: Feeds,
     pub exchange: PayloadExchange,
+    pub(super) recorder: Recorder,
     pub(super) meter: ReplicaMeter,
     submitted: SubmittedRecords,
     /// The last two lease rounds that this replica has learned, the latest first.
@@ -66,6 +68,7 @@ impl Upstream {
         incarnation: u64,
         mut replicated: ReplicatedState,
         exchange: PayloadExchange,
+        history_store: HistoryStore,
     ) -> Self {
         context.detector_clock.begin_visits(context.now);
         replicated.store.archive.own_incarnation = Some(incarnation);
@@ -73,6 +76,7 @@ impl Upstream {
         progress_tracker.update_progress(context.now, &replicated.sequencer);
         let mut upstream = Self {
             exchange,
+            recorder: Recorder::new(context.now, history_store, &replicated.sequencer, incarnation),
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
             meter: ReplicaMeter::default(),
@@ -190,8 +194,12 @@ impl Upstream {
     pub(super) fn apply_entries(&mut self, context: &mut Context, ring: &Ring) -> Vec<Change> {
         let now = context.now;
         self.exchange.receive_messages(context, Some(&self.replicated.sequencer));
+        if ring.index.is_some() {
+            self.recorder.open_log_shard(now, self.replicated.sequencer.position);
+        }
         self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, items| {
-            self.exchange.handle_items(context, sequencer, items, &mut self.streams)
+            self.exchange.handle_items(context, sequencer, items, &mut self.streams);
+            self.recorder.record_items(context, sequencer, items, &self.exchange.store)
         });
         self.replicated.release_items(context, |id| self.exchange.store.contains_payload(id));
         let (applied_seq, deliverable_seq) = (self.replicated.applied_seq, ring.get_deliverable_seq());
@@ -401,7 +409,7 @@ impl Upstream {
         own_echoes.chain(self.feeds.iterate_echoes())
     }
 
-    pub(super) fn has_unapplied_entries(&self) -> bool {
+    pub fn has_unapplied_entries(&self) -> bool {
         !self.deliverable_times.is_empty()
     }
 

@@ -102,6 +102,7 @@ impl Sequencer {
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         self.position += 1;
+        self.last_message_position = self.position;
         self.effects.items.push_payload(self.position, destinations, payload, holders);
         if !reaches_origin {
             self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));

@@ -93,6 +93,8 @@ pub(crate) enum Change {
 #[derive(Default)]
 pub(crate) struct Effects {
     pub items: ItemIndex,
+    /// The position and the body of each message among `items` whose payload is in the log.
+    pub inline_messages: Vec<(u64, Bytes)>,
     pub changes: Vec<Change>,
     /// The daemons that count for quorum from now on, each with whether only a resumption is the cause.
     pub new_voters: Vec<(Slot, bool)>,
@@ -105,6 +107,8 @@ pub(crate) struct Sequencer {
     pub generation: u64,
     /// The position of the last item.
     pub position: u64,
+    /// That of the last message.
+    pub last_message_position: u64,
     pub settings: GenerationSettings,
     pub hosts: HostList,
     /// The founder's `previous_hosts`, until the generation has shown that no other can have a majority of that list.
@@ -175,6 +179,7 @@ impl Sequencer {
         Self {
             generation,
             position,
+            last_message_position: position,
             settings: GenerationSettings::default(),
             hosts,
             previous_hosts: None,
@@ -378,6 +383,7 @@ impl Sequencer {
                 let destinations = self.route_message(Route::decode(&body)?);
                 // A message that reaches its origin also confirms the request.
                 let reaches_origin = destinations.contains(origin);
+                self.announce_inline_message(&body);
                 match safe_id {
                     Some(safe_id) => self.emit_item(SAFE_RELEASE_ITEM, &[safe_id], Bytes::new(), destinations),
                     None => self.emit_item(MESSAGE_FRAME, &[], body, destinations),
@@ -397,6 +403,13 @@ impl Sequencer {
         }
         self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
         Ok(())
+    }
+
+    /// Precedes the item that gives the message with `body` its position.
+    #[inline]
+    fn announce_inline_message(&mut self, body: &Bytes) {
+        self.last_message_position = self.position + 1;
+        self.effects.inline_messages.push((self.last_message_position, body.clone()));
     }
 
     #[inline]

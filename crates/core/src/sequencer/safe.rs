@@ -161,11 +161,12 @@ impl Sequencer {
     }
 
     /// Does nothing if the sender's disconnect has overtaken the claim.
-    fn release_claim(&mut self, origin: Slot, connection_id: u64, id: u64, body: &[u8]) {
+    fn release_claim(&mut self, origin: Slot, connection_id: u64, id: u64, body: &Bytes) {
         let Ok(route) = Route::decode(body) else { return };
         let Some(groups) = self.connections.get(&(origin, connection_id)) else { return };
         if route.iterate_names().flat_map(str::from_utf8).any(|name| groups.contains(name)) {
             let destinations = self.route_message(route);
+            self.announce_inline_message(body);
             self.emit_item(CLAIM_RELEASE_ITEM, &[id], Bytes::new(), destinations);
         }
     }

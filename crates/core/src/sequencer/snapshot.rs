@@ -16,6 +16,7 @@ use crate::format::version::decode_versioned;
 struct SequencerFormat {
     generation: u64,
     position: u64,
+    last_message_position: u64,
     settings: GenerationSettings,
     hosts: HostList,
     previous_hosts: Option<HostList>,

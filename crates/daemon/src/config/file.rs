@@ -137,6 +137,9 @@ pub struct LimitsSection {
     /// Most bytes queued for all clients together.
     pub receive_budget_bytes: usize,
     pub retention_bytes: usize,
+    /// How long a daemon keeps its part of the history, and the limit of that part.
+    pub history_ms: u64,
+    pub history_bytes: usize,
 }
 
 impl Default for LimitsSection {
@@ -152,6 +155,8 @@ impl Default for LimitsSection {
             max_receive_limit_bytes: clients.max_receive_limit_bytes,
             receive_budget_bytes: clients.receive_budget_bytes,
             retention_bytes: tuning.retention_bytes,
+            history_ms: tuning.history_duration.as_millis() as u64,
+            history_bytes: tuning.history_bytes,
         }
     }
 }

@@ -353,6 +353,8 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     let min_budget_bytes = limits.receive_limit_bytes.max(4 * MAX_PAYLOAD_BYTES);
     check_range("limits.receive_budget_bytes", limits.receive_budget_bytes, min_budget_bytes..=usize::MAX >> 1)?;
     check_range("limits.retention_bytes", limits.retention_bytes, 4 * MAX_PAYLOAD_BYTES..=usize::MAX >> 1)?;
+    check_range("limits.history_ms", limits.history_ms, 0..=86_400_000)?;
+    check_range("limits.history_bytes", limits.history_bytes, 0..=usize::MAX >> 1)?;
     check_range(
         "tuning.socket_buffer_bytes",
         tuning.socket_buffer_bytes,
@@ -395,6 +397,8 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
     Tuning {
         send_buffer_bytes: file.limits.send_buffer_bytes,
         retention_bytes: file.limits.retention_bytes,
+        history_duration: Duration::from_millis(file.limits.history_ms),
+        history_bytes: file.limits.history_bytes,
         max_membership_count: file.limits.max_membership_count,
         max_group_table_bytes: file.limits.max_group_table_bytes.unwrap_or_else(|| {
             let local_bytes = file.limits.max_membership_count as u64 * ordercast_core::MAX_MEMBERSHIP_COST_BYTES;

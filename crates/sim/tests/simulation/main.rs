@@ -21,6 +21,7 @@ mod full_links;
 mod generation_continuity;
 mod graceful_stop;
 mod group_table_limit;
+mod history;
 mod host_changes;
 mod host_scores;
 mod intake_fairness;

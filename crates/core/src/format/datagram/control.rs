@@ -11,6 +11,7 @@ use crate::base::daemon_set::DaemonSet;
 use crate::format::cpu_metrics::CpuMetrics;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply, RivalMessage};
+use crate::format::messages::history::HistoryMessage;
 use crate::format::messages::item_recovery::{ItemChunk, ItemRequest};
 use crate::format::messages::log::{ForwardedRecords, MissingFragments, Shortcut};
 use crate::format::messages::origin::OriginMessage;
@@ -240,6 +241,10 @@ pub(crate) enum Control {
     },
     Rival(RivalMessage),
     Shortcut(Shortcut),
+    History {
+        generation: u64,
+        message: HistoryMessage,
+    },
 }
 
 impl Control {

@@ -54,6 +54,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::RoundQuery(_) => "StreamDown",
         Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
         Control::Shortcut(_) => "FeedUp",
+        Control::History { .. } => "History",
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
         Control::LimitProbe { .. } | Control::LimitReply(_) => "LimitProbe",

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod change_requests;
+pub(crate) mod history;
 pub(crate) mod host_sample;
 pub(crate) mod item_recovery;
 pub(crate) mod load;

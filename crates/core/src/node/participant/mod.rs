@@ -1,6 +1,7 @@
 //! One incarnation of a daemon, from its request for admission until it leaves the generation.
 
 mod cpu_reports;
+mod history;
 mod origin_messages;
 mod replacement_survey;
 
@@ -19,6 +20,7 @@ use crate::format::messages::admission::{Applicant, GenerationReply};
 use crate::format::messages::probes::CheckMessage;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
+use crate::history::History;
 use crate::node::discovery::send_probe;
 use crate::replica::Replica;
 use crate::replica::item_recovery::{ItemRecovery, has_next_item};
@@ -43,6 +45,7 @@ pub(crate) struct Participant {
     applicant: Applicant,
     pub replica: Replica,
     pub delivery: Delivery,
+    pub history: History,
     item_recovery: ItemRecovery,
     record_stall: RecordStallDetector,
     /// The channel to the upstream, once one has opened a stream.
@@ -112,6 +115,7 @@ impl Participant {
         Self {
             generation,
             replica: Replica::new(identity.incarnation),
+            history: History::new(context.now, generation, identity.incarnation),
             identity,
             applicant: applicant.clone(),
             delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),

@@ -1,0 +1,156 @@
+//! The messages between a daemon that reads the history and the daemons that store it. See `docs/history.md`.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::prefix_table::OwnedPrefix;
+
+/// A subset of the messages that one daemon stores together. A copy on another daemon keeps this name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Shard {
+    /// Every message whose payload was in the log.
+    Log,
+    /// Every message whose descriptor lists this slot as a holder.
+    Holder(Slot),
+}
+
+/// The positions above `after`, up to and including `through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub after: u64,
+    pub through: u64,
+}
+
+impl Span {
+    pub fn is_empty(self) -> bool {
+        self.through <= self.after
+    }
+
+    #[inline]
+    pub fn contains(self, position: u64) -> bool {
+        self.after < position && position <= self.through
+    }
+
+    pub fn covers(self, other: Span) -> bool {
+        self.after <= other.after && other.through <= self.through
+    }
+
+    pub fn overlaps(self, other: Span) -> bool {
+        self.after.max(other.after) < self.through.min(other.through)
+    }
+}
+
+/// What one daemon stores.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    /// A span that the daemon still extends ends at `u64::MAX`.
+    pub spans: Vec<(Shard, Span)>,
+    /// The highest position that is known to have been discarded for the limits of time or memory.
+    pub expired_position: u64,
+    /// The messages up to this position are about to expire.
+    pub expiring_position: u64,
+    /// How much more the daemon can store, or `None` if it accepts no [`Offer`].
+    pub free_bytes: Option<u64>,
+    pub uptime: Duration,
+    /// The daemons whose offers it has recently received. They may have left the generation.
+    pub sources: Vec<SocketAddr>,
+    /// From a replica, on request: every admitted daemon, and whether that is active.
+    pub daemons: Vec<(SocketAddr, bool)>,
+}
+
+/// Selects messages by their group names. It may also select others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Filter {
+    /// The CRC-32 of each name.
+    pub name_hashes: Vec<[u8; 4]>,
+    pub prefixes: Vec<OwnedPrefix>,
+}
+
+/// What the reads of one range have in common.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Selection {
+    /// The start of that range, at which its chain of positions begins.
+    pub chain_start: u64,
+    /// `None` selects every message.
+    pub filter: Option<Filter>,
+    /// The holders whose shards are read for the whole range. A message is read from the first of its holders that is.
+    pub complete_slots: DaemonSet,
+    /// Likewise for parts of the range.
+    pub partial_slots: Vec<(Slot, Span)>,
+}
+
+/// Identifies one transmission of a [`ReadRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestId {
+    /// A request replaces a queued one of the same read.
+    pub read_id: u64,
+    pub request_count: u32,
+}
+
+/// Asks for the next page of a read. The receiver keeps no state between two of them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReadRequest {
+    pub id: RequestId,
+    pub shard: Shard,
+    /// The unread positions.
+    pub span: Span,
+    /// The part of the first selected entry that earlier pages had.
+    pub skipped_bytes: u32,
+    pub max_bytes: u32,
+    pub selection: Selection,
+}
+
+/// Follows the entries in a reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PageEnd {
+    /// The `span.after` and the `skipped_bytes` of the next request.
+    pub position: u64,
+    pub skipped_bytes: u32,
+    /// The sum of the links of the messages that this page has passed, selected or not.
+    pub chain_sum: u64,
+    /// In the last page, if it is known: the position of the last message of any shard up to `span.through`.
+    pub last_message_position: Option<u64>,
+    /// How long the request has waited for the sender's budget.
+    pub queue_delay: Duration,
+}
+
+/// One datagram of a reply. The parts join to a [`PageEnd`] and the entries. All but the last have the same size.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReplyPart {
+    pub id: RequestId,
+    pub index: u8,
+    pub count: u8,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// Asks the receiver to copy a segment from the sender. An [`Inventory`] answers it, and another follows the copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub shard: Shard,
+    pub span: Span,
+    /// The ages of its first and its last message.
+    pub ages: [Duration; 2],
+    /// The round trip that the sender has measured.
+    pub round_trip: Duration,
+    /// Whether the sender's exit waits for the copy.
+    pub is_urgent: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum HistoryMessage {
+    InventoryRequest {
+        lists_daemons: bool,
+        /// The [`Inventory::expired_position`] of a sender that exits, and otherwise zero.
+        expired_position: u64,
+    },
+    Inventory(Box<Inventory>),
+    Read(Box<ReadRequest>),
+    ReplyPart(ReplyPart),
+    /// The sender lacks a part of the span that this request names.
+    Unavailable(RequestId),
+    Offer(Offer),
+}

@@ -1,0 +1,170 @@
+//! The recent messages of a generation, and their replay on any daemon. `docs/history.md` describes the design.
+//!
+//! Each replica's `recorder` appends the messages that it holds anyway to its `store`, from which its `server` answers
+//! reads. A daemon's `replays` find those stores in a `directory`, and share each `round` of `reads`, which proves that it
+//! is complete. A daemon makes `offers` of the segments that have too few copies, and the receiver's `downloads` copy them.
+
+mod budget;
+mod directory;
+mod downloads;
+mod matcher;
+mod offers;
+mod outbox;
+mod reads;
+mod recorder;
+mod replays;
+mod round;
+mod segment;
+mod server;
+mod store;
+mod window;
+
+use std::net::SocketAddr;
+
+use crate::Time;
+use crate::format::messages::history::{HistoryMessage, Inventory};
+use crate::format::ring_config::Peer;
+use crate::sequencer::Sequencer;
+use crate::transport::context::Context;
+use downloads::Downloads;
+use offers::Offers;
+use outbox::Outbox;
+pub(crate) use recorder::Recorder;
+pub use replays::{ReplayOutput, ReplayPage, Replays};
+use server::Server;
+pub(crate) use store::HistoryStore;
+
+/// What the history needs to know of its daemon and of the cluster.
+pub(crate) struct Environment<'a> {
+    pub members: &'a [(String, SocketAddr)],
+    pub followers: &'a [(String, SocketAddr)],
+    /// The ring that has replaced this former member's. Its stream can have ended before that.
+    pub successors: &'a [Peer],
+    pub ring_epoch: u32,
+    /// Present on a replica.
+    pub sequencer: Option<&'a Sequencer>,
+    /// Whether this daemon is a replica that is behind with the log.
+    pub is_busy: bool,
+    /// Whether it is in contact with a quorum.
+    pub is_available: bool,
+    pub is_stopping: bool,
+    /// Whether its stop has removed it from the generation, so that it exits after its handover.
+    pub is_exiting: bool,
+}
+
+impl Environment<'_> {
+    fn iterate_replicas(&self) -> impl Iterator<Item = SocketAddr> + '_ {
+        let addresses = self.members.iter().chain(self.followers).map(|&(_, address)| address);
+        addresses.chain(self.successors.iter().map(|peer| peer.address))
+    }
+
+    fn is_member(&self, address: SocketAddr) -> bool {
+        self.members.iter().any(|&(_, member)| member == address)
+    }
+}
+
+/// One incarnation's part in the history, apart from its [`HistoryStore`].
+pub(crate) struct History {
+    pub replays: Replays,
+    server: Server,
+    offers: Offers,
+    downloads: Downloads,
+    outbox: Outbox,
+    started_at: Time,
+}
+
+impl History {
+    pub fn new(now: Time, generation: u64, incarnation: u64) -> Self {
+        Self {
+            replays: Replays::default(),
+            server: Server::default(),
+            offers: Offers::default(),
+            downloads: Downloads::default(),
+            outbox: Outbox::new(generation, incarnation),
+            started_at: now,
+        }
+    }
+
+    /// Whether an exiting daemon has no segment left that another could take.
+    pub fn is_handed_over(&self) -> bool {
+        self.offers.is_handed_over()
+    }
+
+    fn build_inventory(&self, context: &Context, environment: &Environment, store: &HistoryStore) -> Box<Inventory> {
+        let accepts_offers = !environment.is_stopping && !context.config.tuning.is_leaf_only && store.is_enabled();
+        Box::new(Inventory {
+            spans: store.list_spans(),
+            expired_position: store.expired_position,
+            expiring_position: store.find_expiring_position(context),
+            free_bytes: accepts_offers.then(|| store.get_free_bytes() as u64),
+            uptime: context.now - self.started_at,
+            sources: self.downloads.list_sources(context),
+            daemons: Vec::new(),
+        })
+    }
+
+    /// `source` has sent `message` for this generation.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        store: &mut HistoryStore,
+        source: SocketAddr,
+        message: HistoryMessage,
+    ) {
+        match message {
+            HistoryMessage::InventoryRequest { lists_daemons, expired_position } => {
+                store.expired_position = store.expired_position.max(expired_position);
+                let mut inventory = self.build_inventory(context, environment, store);
+                if let Some(sequencer) = environment.sequencer.filter(|_| lists_daemons) {
+                    let is_active = |slot| !sequencer.suspended_daemons.contains(slot);
+                    let daemons = sequencer.iterate_daemons();
+                    inventory.daemons.extend(daemons.map(|(slot, daemon)| (daemon.identity.address, is_active(slot))));
+                }
+                self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+            }
+            HistoryMessage::Inventory(inventory) => {
+                self.offers.handle_inventory(context, source, &inventory);
+                self.replays.handle_inventory(context, source, &inventory);
+            }
+            HistoryMessage::Read(request) => self.server.queue_request(context, source, *request),
+            HistoryMessage::ReplyPart(part) => {
+                if let Some(part) = self.replays.handle_part(context, part) {
+                    self.downloads.handle_part(context, part);
+                }
+            }
+            HistoryMessage::Unavailable(id) => {
+                self.replays.handle_refusal(id);
+                self.downloads.handle_refusal(id);
+            }
+            HistoryMessage::Offer(offer) => {
+                let inventory = self.build_inventory(context, environment, store);
+                if inventory.free_bytes.is_some() {
+                    self.downloads.handle_offer(context, &mut self.outbox, store, source, offer);
+                }
+                self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+            }
+        }
+    }
+
+    /// Does a bounded amount of work. `retained_bytes` is what this daemon uses of `retention_bytes`.
+    pub fn poll_output(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        store: &mut HistoryStore,
+        retained_bytes: usize,
+    ) {
+        store.enforce_limits(context, retained_bytes);
+        for message in self.outbox.take_local_messages() {
+            self.handle_message(context, environment, store, context.config.address, message);
+        }
+        self.server.serve_requests(context, environment, store, &mut self.outbox);
+        self.replays.poll_rounds(context, environment, &mut self.outbox);
+        for source in self.downloads.poll_reads(context, store, &mut self.outbox) {
+            let inventory = self.build_inventory(context, environment, store);
+            self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+        }
+        self.offers.poll_offers(context, environment, store, &mut self.outbox);
+    }
+}

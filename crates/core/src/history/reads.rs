@@ -1,0 +1,147 @@
+//! Reads spans of shards from other daemons, page by page, within one [`Window`].
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::outbox::Outbox;
+use super::window::Window;
+use crate::Time;
+use crate::format::datagram::Malformed;
+use crate::format::messages::history::{
+    HistoryMessage, PageEnd, ReadRequest, ReplyPart, RequestId, Selection, Shard, Span,
+};
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
+
+/// A read fails after this many consecutive timeouts, each twice as long as the last.
+const MAX_TIMEOUT_COUNT: u32 = 3;
+
+struct PendingRequest {
+    sent_at: Time,
+    max_bytes: usize,
+    /// The parts of the reply. A missing one is empty.
+    parts: Vec<Vec<u8>>,
+}
+
+pub(super) struct Read {
+    pub source: SocketAddr,
+    pub shard: Shard,
+    pub span: Span,
+    /// The shortest round trip to `source`.
+    round_trip: Duration,
+    id: RequestId,
+    /// The end of the last page. Its `chain_sum` is that of all pages.
+    pub end: PageEnd,
+    /// The encoded entries of all pages.
+    pub entries: Vec<u8>,
+    pending: Option<PendingRequest>,
+    timeout_count: u32,
+    pub has_failed: bool,
+}
+
+impl Read {
+    pub fn new(outbox: &mut Outbox, (source, round_trip): (SocketAddr, Duration), shard: Shard, span: Span) -> Self {
+        let (position, queue_delay) = (span.after, Duration::ZERO);
+        Self {
+            source,
+            shard,
+            span,
+            round_trip,
+            id: RequestId { read_id: outbox.allocate_read_id(), request_count: 0 },
+            end: PageEnd { position, skipped_bytes: 0, chain_sum: 0, last_message_position: None, queue_delay },
+            entries: Vec::new(),
+            pending: None,
+            timeout_count: 0,
+            has_failed: false,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.end.position == self.span.through
+    }
+
+    /// Whether this read waits for the reply to the request `id`.
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.id == id && self.pending.is_some()
+    }
+
+    /// `part` is for the request that this read [awaits](Self::is_awaiting).
+    pub fn handle_part(&mut self, context: &mut Context, window: &mut Window, part: ReplyPart) {
+        if self.add_part(context, window, part).is_err() {
+            context.counters.malformed_datagram_count += 1;
+            self.has_failed = true;
+        }
+    }
+
+    fn add_part(&mut self, context: &mut Context, window: &mut Window, part: ReplyPart) -> Result<(), Malformed> {
+        let parts = &mut self.pending.as_mut().ok_or(Malformed)?.parts;
+        parts.resize(part.count.into(), Vec::new());
+        *parts.get_mut(usize::from(part.index)).ok_or(Malformed)? = part.bytes;
+        let Some(request) = self.pending.take_if(|request| !request.parts.iter().any(Vec::is_empty)) else {
+            return Ok(());
+        };
+        let reply = request.parts.concat();
+        let (end, entries) = postcard::take_from_bytes::<PageEnd>(&reply)?;
+        let has_advanced = (end.position, end.skipped_bytes) > (self.end.position, self.end.skipped_bytes);
+        if !has_advanced || end.position > self.span.through {
+            return Err(Malformed);
+        }
+        let round_trip = (context.now - request.sent_at).saturating_sub(end.queue_delay);
+        self.round_trip = self.round_trip.min(round_trip);
+        window.record_reply(context.now, request.max_bytes, round_trip - self.round_trip, end.queue_delay);
+        if self.source != context.config.address {
+            window.budget.spend_bytes(context.now, reply.len(), window.bytes_per_second);
+        }
+        self.entries.extend_from_slice(entries);
+        self.end = PageEnd { chain_sum: self.end.chain_sum.wrapping_add(end.chain_sum), ..end };
+        self.timeout_count = 0;
+        Ok(())
+    }
+
+    fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
+        let timeout =
+            context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + 3 * self.round_trip + 2 * self.end.queue_delay;
+        let timeout = timeout * (1 << self.timeout_count);
+        if self.pending.take_if(|request| context.check_deadline(request.sent_at + timeout)).is_some() {
+            self.timeout_count += 1;
+            self.has_failed |= self.timeout_count > MAX_TIMEOUT_COUNT;
+            window.record_timeout();
+        }
+    }
+
+    fn send_request(&mut self, context: &mut Context, outbox: &mut Outbox, selection: &Selection, max_bytes: usize) {
+        self.id.request_count += 1;
+        self.pending = Some(PendingRequest { sent_at: context.now, max_bytes, parts: Vec::new() });
+        let request = ReadRequest {
+            id: self.id,
+            shard: self.shard,
+            span: Span { after: self.end.position, ..self.span },
+            skipped_bytes: self.end.skipped_bytes,
+            max_bytes: max_bytes as u32,
+            selection: selection.clone(),
+        };
+        outbox.send_message(context, self.source, HistoryMessage::Read(Box::new(request)));
+    }
+}
+
+/// Sends the requests of `reads` that are due, and that the `window` allows.
+pub(super) fn poll_reads(
+    context: &mut Context,
+    outbox: &mut Outbox,
+    window: &mut Window,
+    selection: &Selection,
+    reads: &mut [Read],
+) {
+    reads.iter_mut().for_each(|read| read.poll_timeout(context, window));
+    let mut pending_bytes: usize = reads.iter().flat_map(|read| &read.pending).map(|request| request.max_bytes).sum();
+    for read in reads.iter_mut().filter(|read| read.pending.is_none() && !read.is_complete() && !read.has_failed) {
+        // A path that loses datagrams is more likely to pass a small page.
+        let page_bytes = window.get_page_bytes() >> read.timeout_count;
+        if pending_bytes + page_bytes > window.byte_count || !window.budget.check_availability(context) {
+            break;
+        }
+        pending_bytes += page_bytes;
+        read.send_request(context, outbox, selection, page_bytes);
+        read.poll_timeout(context, window);
+    }
+}

@@ -1,0 +1,324 @@
+//! The replays of a daemon's clients. One round runs at a time, for all replays that continue in its span, so neither this
+//! daemon's memory nor the work of the replicas grows with the number of its clients.
+
+mod oldest;
+mod replay;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ordercast_wire::subscription::{HistoryGap, Target};
+
+use super::Environment;
+use super::directory::Directory;
+use super::outbox::Outbox;
+use super::round::{Messages, Round, RoundError};
+use super::window::Window;
+use crate::format::messages::history::{Filter, Inventory, ReplyPart, RequestId, Span};
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
+use crate::{ClientKey, Output, Time};
+use oldest::OldestSearch;
+use replay::Replay;
+
+/// The rate at which one daemon reads from the others.
+const BYTES_PER_SECOND: u64 = 32 << 20;
+/// A round takes no further replay's targets beyond this size of its filter.
+const MAX_SHARED_FILTER_BYTES: usize = 8 << 10;
+/// A replay with a larger filter reads every message.
+const MAX_FILTER_BYTES: usize = 32 << 10;
+/// One poll delivers pages until they have this size. A scanned message counts 16 bytes.
+const MAX_DELIVERED_BYTES_PER_POLL: usize = 512 << 10;
+
+/// Every message of a replay's targets at the positions above `after`, up to and including `through`.
+pub struct ReplayPage<'a> {
+    /// The previous page's `through`. In the first page, the requested position or else the start of the history.
+    pub after: u64,
+    pub through: u64,
+    /// Complete `REPLAYED` frames, ascending in position.
+    pub frames: &'a [&'a [u8]],
+    /// Whether this page ends the replay.
+    pub is_last: bool,
+}
+
+/// Receives the results of replays.
+pub trait ReplayOutput {
+    /// Returns the `max_page_bytes` of the next page. Zero pauses the replay.
+    fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage<'_>) -> usize;
+
+    /// Ends the replay, because some message after its last page is `Expired` or `Lost`.
+    fn fail_replay(&mut self, output: &mut dyn Output, client: ClientKey, reason: HistoryGap);
+}
+
+/// What the present round is for.
+enum Purpose {
+    /// The replays with the present `round_number`, of which this client's has chosen the span.
+    Pages(ClientKey),
+    Search,
+}
+
+pub struct Replays {
+    replays: BTreeMap<ClientKey, Replay>,
+    directory: Directory,
+    /// Whether a failure has removed a source since the last result. A new survey would add it again.
+    has_failed_source: bool,
+    window: Window,
+    round: Option<(Round, Purpose)>,
+    round_number: u64,
+    /// The result of the round with `round_number`, until the next one starts.
+    messages: Option<Messages>,
+    search: Option<OldestSearch>,
+    /// No replay needs a round before this time.
+    round_at: Time,
+    /// Whether some replay may have a page or a gap to deliver.
+    has_results: bool,
+}
+
+impl Default for Replays {
+    fn default() -> Self {
+        Self {
+            replays: BTreeMap::new(),
+            directory: Directory::default(),
+            has_failed_source: false,
+            window: Window::new(BYTES_PER_SECOND),
+            round: None,
+            round_number: 0,
+            messages: None,
+            search: None,
+            round_at: Time::NEVER,
+            has_results: false,
+        }
+    }
+}
+
+fn measure_filter(filter: &Filter) -> usize {
+    size_of_val(&filter.name_hashes[..]) + filter.prefixes.iter().map(|each| each.prefix.len() + 3).sum::<usize>()
+}
+
+impl Replays {
+    /// Starts to read the messages of `targets` above the position `after`, or from the oldest position from which the
+    /// history is complete, up to the ordered position `through`. It replaces the client's previous replay.
+    ///
+    /// A page has at most `max_page_bytes` of frames, or else one frame.
+    pub fn start_replay(
+        &mut self,
+        client: ClientKey,
+        after: Option<u64>,
+        through: u64,
+        targets: &[Target<'_>],
+        max_page_bytes: usize,
+    ) {
+        self.replays.insert(client, Replay::new(after, through, targets, max_page_bytes));
+        (self.round_at, self.has_results) = (Time(0), true);
+    }
+
+    /// Ends a pause.
+    pub fn resume_replay(&mut self, client: ClientKey, max_page_bytes: usize) {
+        if let Some(replay) = self.replays.get_mut(&client) {
+            replay.max_page_bytes = max_page_bytes;
+            (self.round_at, self.has_results) = (Time(0), true);
+        }
+    }
+
+    pub fn cancel_replay(&mut self, client: ClientKey) {
+        if self.replays.remove(&client).is_some() {
+            self.round_at = Time(0);
+        }
+    }
+
+    /// Delivers a bounded number of the pages and gaps that are ready.
+    #[inline]
+    pub(crate) fn deliver_pages(&mut self, context: &mut Context, output: &mut dyn ReplayOutput) {
+        if !self.has_results {
+            return;
+        }
+        let (mut work_bytes, mut frames, round_number) = (0, Vec::new(), self.round_number);
+        self.replays.retain(|&client, replay| {
+            if let Some(reason) = replay.gap {
+                context.counters.history_gap_count += 1;
+                output.fail_replay(context.output, client, reason);
+                return false;
+            }
+            while replay.max_page_bytes > 0 && !replay.needs_start && work_bytes < MAX_DELIVERED_BYTES_PER_POLL {
+                let after = replay.span.after;
+                frames.clear();
+                match self
+                    .messages
+                    .as_ref()
+                    .filter(|each| replay.round_number == round_number && replay.continues_in(each.span))
+                {
+                    Some(messages) => work_bytes += 16 * replay.take_page(messages, &mut frames),
+                    None if replay.span.is_empty() => {}
+                    None => break,
+                }
+                work_bytes += frames.iter().map(|frame| frame.len()).sum::<usize>();
+                context.counters.replayed_message_count += frames.len() as u64;
+                let page =
+                    ReplayPage { after, through: replay.span.after, frames: &frames, is_last: replay.span.is_empty() };
+                (replay.max_page_bytes, replay.served_number) =
+                    (output.deliver_page(context.output, client, &page), round_number);
+                if page.is_last {
+                    return false;
+                }
+            }
+            true
+        });
+        (self.round_at, self.has_results) = (Time(0), work_bytes >= MAX_DELIVERED_BYTES_PER_POLL);
+        context.wake_now();
+    }
+
+    pub(super) fn handle_inventory(&mut self, context: &Context, source: SocketAddr, inventory: &Inventory) {
+        self.directory.handle_inventory(context, source, inventory);
+    }
+
+    /// Returns `part` unless it belongs to the present round.
+    pub(super) fn handle_part(&mut self, context: &mut Context, part: ReplyPart) -> Option<ReplyPart> {
+        let mut reads = self.round.iter_mut().flat_map(|(round, _)| &mut round.reads);
+        let Some(read) = reads.find(|read| read.is_awaiting(part.id)) else { return Some(part) };
+        read.handle_part(context, &mut self.window, part);
+        None
+    }
+
+    pub(super) fn handle_refusal(&mut self, id: RequestId) {
+        let reads = self.round.iter_mut().flat_map(|(round, _)| &mut round.reads);
+        reads.for_each(|read| read.has_failed |= read.is_awaiting(id));
+    }
+
+    #[inline]
+    pub(super) fn poll_rounds(&mut self, context: &mut Context, environment: &Environment, outbox: &mut Outbox) {
+        if self.round.is_none() && !self.has_results && context.check_deadline(self.round_at) {
+            self.start_round(context, environment, outbox);
+        }
+        if let Some((round, _)) = &mut self.round
+            && let Some(result) = round.poll_reads(context, outbox, &mut self.window)
+            && let Some((round, purpose)) = self.round.take()
+        {
+            self.finish_round(context, environment, (round.get_span(), purpose), result);
+        }
+        if self.has_results {
+            context.wake_now();
+        }
+    }
+
+    /// Returns the replay that has waited longest, so that none with a long span delays the others.
+    fn select_leader(&mut self, context: &mut Context) -> Option<ClientKey> {
+        let get_retry_time = |replay: &Replay| replay.failure.map_or(Time(0), |failure| failure.retry_at);
+        let waiting = self.replays.iter().filter(|(_, replay)| replay.needs_round());
+        self.round_at = waiting.clone().map(|(_, replay)| get_retry_time(replay)).min().unwrap_or(Time::NEVER);
+        context.check_deadline(self.round_at);
+        let due = waiting.filter(|(_, replay)| get_retry_time(replay) <= context.now);
+        due.min_by_key(|(_, replay)| (replay.served_number, replay.span.after)).map(|(&client, _)| client)
+    }
+
+    /// Starts the survey that the replay of `leader` needs, and returns whether that has ended.
+    fn poll_directory(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        outbox: &mut Outbox,
+        leader: ClientKey,
+    ) -> bool {
+        let (replay, directory) = (&self.replays[&leader], &mut self.directory);
+        let needs_leaves = replay.needs_start || replay.failure.is_some();
+        let lifetime = context.get_duration(Timeouts::HISTORY_SURVEY_LIFETIME);
+        let is_usable = directory.started_at.is_some_and(|started_at| {
+            let is_current = context.now - started_at < lifetime || self.has_failed_source;
+            let follows_failure = replay.failure.is_none_or(|failure| failure.last_at <= started_at);
+            is_current && follows_failure && (directory.includes_leaves || !needs_leaves)
+        });
+        if !is_usable {
+            directory.start_survey(context, environment, needs_leaves);
+        }
+        directory.poll_survey(context, environment, outbox)
+    }
+
+    fn start_round(&mut self, context: &mut Context, environment: &Environment, outbox: &mut Outbox) {
+        let Some(leader) = self.select_leader(context) else {
+            if self.replays.is_empty() {
+                (self.messages, self.search, self.has_failed_source) = (None, None, false);
+            }
+            return;
+        };
+        if !self.poll_directory(context, environment, outbox, leader) {
+            return;
+        }
+        self.round_number += 1;
+        self.messages = None;
+        if self.replays[&leader].needs_start {
+            return self.continue_search(context, outbox, leader);
+        }
+        let Replay { span: Span { after, through }, round_length, failure, .. } = self.replays[&leader];
+        let mut span = Span { after, through: after.saturating_add(round_length) };
+        let mut clients = vec![leader];
+        let others = self.replays.iter().filter(|&(&client, each)| client != leader && each.needs_round());
+        clients.extend(others.filter(|(_, each)| each.continues_in(span)).map(|(&client, _)| client));
+        // A gap after the leader's end must not fail it.
+        let ends = clients.iter().map(|client| self.replays[client].span.through);
+        span.through = span.through.min(ends.max().filter(|_| failure.is_none()).unwrap_or(through));
+        let (mut filter, mut filter_bytes) = (Filter::default(), 0);
+        for client in clients {
+            let replay = self.replays.get_mut(&client).expect("the client was just listed");
+            let added_bytes = measure_filter(&replay.filter);
+            if client == leader || filter_bytes + added_bytes <= MAX_SHARED_FILTER_BYTES {
+                (replay.round_number, filter_bytes) = (self.round_number, filter_bytes + added_bytes);
+                filter.name_hashes.extend_from_slice(&replay.filter.name_hashes);
+                filter.prefixes.extend_from_slice(&replay.filter.prefixes);
+            }
+        }
+        filter.name_hashes.sort_unstable();
+        filter.name_hashes.dedup();
+        filter.prefixes.sort_unstable();
+        filter.prefixes.dedup();
+        let filter = (filter_bytes <= MAX_FILTER_BYTES).then_some(filter);
+        self.round = Some((Round::new(context, &self.directory, outbox, (span, filter), true), Purpose::Pages(leader)));
+    }
+
+    fn continue_search(&mut self, context: &mut Context, outbox: &mut Outbox, leader: ClientKey) {
+        let through = self.replays[&leader].span.through;
+        let search = self.search.get_or_insert_with(|| OldestSearch::new(&self.directory, through));
+        let (next_span, position) = (search.get_next_span(), search.position);
+        for replay in self.replays.values_mut().filter(|replay| replay.needs_start) {
+            replay.served_number = self.round_number;
+            if next_span.is_none() {
+                (replay.span.after, replay.needs_start) = (position.min(replay.span.through), false);
+            }
+        }
+        let create_round = |span| Round::new(context, &self.directory, outbox, (span, Some(Filter::default())), false);
+        self.round = next_span.map(create_round).map(|round| (round, Purpose::Search));
+        if self.round.is_none() {
+            (self.search, self.has_results) = (None, true);
+        }
+    }
+
+    fn finish_round(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        (span, purpose): (Span, Purpose),
+        result: Result<Messages, RoundError>,
+    ) {
+        (self.has_results, self.has_failed_source) = (true, matches!(result, Err(RoundError::SourceFailure(_))));
+        let round_number = self.round_number;
+        let participants = self.replays.iter_mut().filter(|(_, replay)| replay.round_number == round_number);
+        match (result, purpose) {
+            (Err(RoundError::SourceFailure(address)), _) => self.directory.remove_source(context.now, address),
+            (result, Purpose::Search) => {
+                self.search.iter_mut().for_each(|each| each.record_result(span, result.is_ok()))
+            }
+            (Ok(messages), _) => self.messages = Some(messages),
+            (Err(RoundError::TooLarge), _) => {
+                participants.for_each(|(_, replay)| replay.round_length = (span.through - span.after).div_ceil(8))
+            }
+            (Err(RoundError::Incomplete), Purpose::Pages(leader)) => {
+                // The gap can be anywhere in the span. A replay's first failure is never final.
+                let is_affected = |(client, replay): &(&ClientKey, &mut Replay)| {
+                    replay.span.covers(span) || (**client == leader && replay.failure.is_none())
+                };
+                for (_, replay) in participants.filter(is_affected) {
+                    replay.served_number = round_number;
+                    replay.record_failure(context, &self.directory, environment.is_available);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! One range of positions, read from all shards at once. It succeeds only if the links of their messages form a chain.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use ordercast_wire::frame::write_frame;
+use ordercast_wire::subscription::REPLAYED_FRAME;
+
+use super::directory::Directory;
+use super::matcher::NameKey;
+use super::outbox::Outbox;
+use super::reads::{Read, poll_reads};
+use super::segment::{Entry, compute_link};
+use super::window::Window;
+use crate::format::datagram::Malformed;
+use crate::format::message_checksum::{is_message_checksum_valid, split_message_checksum};
+use crate::format::messages::history::{Filter, Selection, Shard, Span};
+use crate::format::routing::Route;
+use crate::transport::context::Context;
+
+/// A round of more than one position is abandoned at this size.
+const MAX_ROUND_BYTES: usize = 8 << 20;
+/// The log's shard is read from this many daemons at once, unless this daemon has it.
+const LOG_SOURCE_COUNT: u64 = 4;
+
+pub(super) struct Message {
+    pub position: u64,
+    pub name_key: NameKey,
+    /// The range of its frame in [`Messages::frames`].
+    pub frame: Range<usize>,
+}
+
+/// The result of a round: at least the messages in `span` that its filter selects.
+pub(super) struct Messages {
+    pub span: Span,
+    /// Ascending.
+    pub index: Vec<Message>,
+    pub frames: Vec<u8>,
+}
+
+pub(super) enum RoundError {
+    /// No source that the directory lists has some message.
+    Incomplete,
+    TooLarge,
+    SourceFailure(SocketAddr),
+}
+
+pub(super) struct Round {
+    selection: Selection,
+    /// Those that are not complete.
+    pub reads: Vec<Read>,
+    chain_sum: u64,
+    last_message_position: Option<u64>,
+    messages: Messages,
+}
+
+/// Covers as much of `span` as possible with disjoint parts of the `stored` spans, each of at most `max_length` positions.
+/// It prefers the daemon at `own_address`, and takes turns among the others from the one at `first_index`.
+fn cover_span(
+    stored: &[(SocketAddr, Span)],
+    Span { mut after, through }: Span,
+    (own_address, first_index): (SocketAddr, usize),
+    max_length: u64,
+) -> Vec<(SocketAddr, Span)> {
+    let mut parts = Vec::new();
+    while after < through {
+        let sources = Vec::from_iter(stored.iter().filter(|(_, span)| span.contains(after + 1)));
+        let (address, end) = match sources.iter().find(|(address, _)| *address == own_address) {
+            Some((address, span)) => (*address, span.through),
+            None if sources.is_empty() => {
+                after =
+                    stored.iter().map(|(_, span)| span.after).filter(|&start| start > after).min().unwrap_or(through);
+                continue;
+            }
+            None => {
+                let (address, span) = sources[(first_index + parts.len()) % sources.len()];
+                (*address, span.through.min(after.saturating_add(max_length)))
+            }
+        };
+        parts.push((address, Span { after, through: end.min(through) }));
+        after = end;
+    }
+    parts
+}
+
+impl Round {
+    /// Unless `uses_expiring_spans`, it ignores what its sources are about to discard.
+    pub fn new(
+        context: &mut Context,
+        directory: &Directory,
+        outbox: &mut Outbox,
+        (span, filter): (Span, Option<Filter>),
+        uses_expiring_spans: bool,
+    ) -> Self {
+        let mut spans_by_shard = BTreeMap::<Shard, Vec<_>>::new();
+        for (&address, source) in &directory.sources {
+            let min_position = if uses_expiring_spans { 0 } else { source.inventory.expiring_position };
+            for &(shard, stored) in &source.inventory.spans {
+                let stored = Span { after: stored.after.max(min_position), ..stored };
+                if stored.overlaps(span) {
+                    spans_by_shard.entry(shard).or_default().push((address, stored));
+                }
+            }
+        }
+        let (mut selection, mut reads) =
+            (Selection { chain_start: span.after, filter, ..Selection::default() }, Vec::new());
+        let preference = (context.config.address, context.random.u16(..).into());
+        for (shard, stored) in spans_by_shard {
+            let source_count = if shard == Shard::Log { LOG_SOURCE_COUNT.min(stored.len() as u64) } else { 1 };
+            for (address, part) in
+                cover_span(&stored, span, preference, (span.through - span.after).div_ceil(source_count))
+            {
+                match shard {
+                    Shard::Holder(slot) if part == span => selection.complete_slots.insert(slot),
+                    Shard::Holder(slot) => selection.partial_slots.push((slot, part)),
+                    Shard::Log => {}
+                }
+                reads.push(Read::new(outbox, (address, directory.sources[&address].round_trip), shard, part));
+            }
+        }
+        // Daemons that replay at the same time must not all begin with the same sources.
+        context.random.shuffle(&mut reads);
+        let messages = Messages { span, index: Vec::new(), frames: Vec::new() };
+        Self { selection, reads, chain_sum: 0, last_message_position: None, messages }
+    }
+
+    pub fn get_span(&self) -> Span {
+        self.messages.span
+    }
+
+    fn add_messages(&mut self, read: &Read) -> Result<(), Malformed> {
+        self.chain_sum = self.chain_sum.wrapping_add(read.end.chain_sum);
+        if read.span.through == self.get_span().through {
+            self.last_message_position = self.last_message_position.max(read.end.last_message_position);
+        }
+        let Messages { index, frames, .. } = &mut self.messages;
+        Entry::decode_entries(&read.entries, |Entry { position, body, .. }| {
+            if !read.span.contains(position) || !is_message_checksum_valid(body) {
+                return Err(Malformed);
+            }
+            let (start, message) = (frames.len(), split_message_checksum(body)?.0);
+            write_frame(frames, REPLAYED_FRAME, |frames| {
+                frames.extend_from_slice(&position.to_le_bytes());
+                frames.extend_from_slice(message);
+            });
+            let name_key = NameKey::from_route(Route::decode(body)?);
+            index.push(Message { position, name_key, frame: start..frames.len() });
+            Ok(())
+        })
+    }
+
+    /// Returns the result once the round has ended.
+    pub fn poll_reads(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        window: &mut Window,
+    ) -> Option<Result<Messages, RoundError>> {
+        poll_reads(context, outbox, window, &self.selection, &mut self.reads);
+        while let Some(index) = self.reads.iter().position(|read| read.is_complete() || read.has_failed) {
+            let read = self.reads.remove(index);
+            if read.has_failed || self.add_messages(&read).is_err() {
+                return Some(Err(RoundError::SourceFailure(read.source)));
+            }
+        }
+        let span @ Span { after, through } = self.get_span();
+        let byte_count = self.messages.frames.len() + self.reads.iter().map(|read| read.entries.len()).sum::<usize>();
+        if !self.reads.is_empty() {
+            return (byte_count > MAX_ROUND_BYTES && through - after > 1).then_some(Err(RoundError::TooLarge));
+        }
+        let expected_sum = self.last_message_position.map(|position| compute_link(after, position.max(after)));
+        if expected_sum != Some(self.chain_sum) {
+            return Some(Err(RoundError::Incomplete));
+        }
+        let (mut index, frames) = (std::mem::take(&mut self.messages.index), std::mem::take(&mut self.messages.frames));
+        index.sort_by_key(|message| message.position);
+        Some(Ok(Messages { span, index, frames }))
+    }
+}

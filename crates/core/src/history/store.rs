@@ -1,0 +1,293 @@
+//! The segments that one daemon has, within its limits of time and memory. It keeps them when it loses its role.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::segment::{Entry, Segment};
+use crate::Time;
+use crate::format::messages::history::{Shard, Span};
+use crate::transport::context::Context;
+
+/// The messages of a segment differ in age by at most `history_duration` divided by this.
+const SEGMENTS_PER_DURATION: u32 = 16;
+/// The segments that one poll frees.
+const MAX_DISCARD_COUNT: usize = 64;
+/// An inventory lists at most this many spans of each shard, the latest ones.
+const MAX_SPAN_COUNT: usize = 32;
+/// A replay from the oldest position omits what expires within this time, so that it can begin before that.
+const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct SegmentList {
+    /// Not empty. Their spans ascend and are disjoint.
+    segments: VecDeque<Segment>,
+    /// Whether the recorder extends the last one.
+    is_open: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct HistoryStore {
+    lists: BTreeMap<Shard, SegmentList>,
+    memory_bytes: usize,
+    /// The result of the last [`Self::enforce_limits`]. `None` until then.
+    limit_bytes: Option<usize>,
+    /// No segment expires earlier.
+    expires_at: Time,
+    /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
+    pub(super) expired_position: u64,
+}
+
+/// Returns the history's part of the `budgets`, each of which is a use and its limit. Whichever budget fills, the history
+/// shrinks to zero, so a daemon at one limit needs no more memory than without a history.
+#[inline]
+fn compute_limit(max_bytes: usize, budgets: [(usize, usize); 2]) -> usize {
+    let unused_bytes =
+        budgets.iter().map(|&(used_bytes, limit_bytes)| limit_bytes.saturating_sub(used_bytes)).sum::<usize>();
+    let shares = budgets.iter().map(|&(used_bytes, limit_bytes)| used_bytes as f64 / limit_bytes.max(1) as f64);
+    unused_bytes.min((max_bytes as f64 * (1.0 - shares.fold(0.0, f64::max))) as usize)
+}
+
+impl SegmentList {
+    /// Returns the first segment, unless that is open and has no message.
+    fn find_discardable(&self) -> Option<&Segment> {
+        self.segments.front().filter(|first| !(self.is_open && self.segments.len() == 1 && first.rows.is_empty()))
+    }
+
+    fn iterate_spans(&self) -> impl DoubleEndedIterator<Item = Span> + '_ {
+        self.segments.iter().enumerate().map(|(index, segment)| {
+            match self.is_open && index + 1 == self.segments.len() {
+                true => Span { through: u64::MAX, ..segment.span },
+                false => segment.span,
+            }
+        })
+    }
+}
+
+impl HistoryStore {
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub(super) fn get_free_bytes(&self) -> usize {
+        self.limit_bytes.unwrap_or(0).saturating_sub(self.memory_bytes)
+    }
+
+    #[inline]
+    pub(super) fn is_enabled(&self) -> bool {
+        self.limit_bytes != Some(0)
+    }
+
+    /// Returns when the oldest stored message was applied.
+    pub fn find_oldest_time(&self) -> Option<Time> {
+        let first_segments =
+            self.lists.values().filter_map(|list| list.segments.iter().find(|each| !each.rows.is_empty()));
+        first_segments.map(|segment| segment.times[0]).min()
+    }
+
+    /// Starts to record `shard` after the message at `position`.
+    pub(super) fn open_shard(&mut self, now: Time, shard: Shard, position: u64) {
+        let list = self.lists.entry(shard).or_default();
+        debug_assert!(!list.is_open);
+        // A copy from another daemon can be ahead of this replica's log.
+        let later_segments = list.segments.drain(list.segments.partition_point(|each| each.span.after < position)..);
+        self.memory_bytes -= later_segments.map(|segment| segment.get_memory_bytes()).sum::<usize>();
+        list.segments
+            .back_mut()
+            .filter(|last| last.span.through > position)
+            .into_iter()
+            .for_each(|last| last.truncate_span(position));
+        list.segments.push_back(Segment::new(now, position));
+        self.memory_bytes += size_of::<Segment>();
+        list.is_open = true;
+    }
+
+    /// Ends the recording of `shard` at the position of the last [`Self::extend_shard`].
+    pub(super) fn close_shard(&mut self, shard: Shard) {
+        let list = self.lists.get_mut(&shard).expect("the shard is open");
+        (list.is_open, self.expires_at) = (false, Time(0));
+        let mut last = list.segments.pop_back().expect("a list is not empty");
+        self.memory_bytes -= last.get_memory_bytes();
+        if !last.span.is_empty() {
+            last.shrink_capacity();
+            self.memory_bytes += last.get_memory_bytes();
+            list.segments.push_back(last);
+        } else if list.segments.is_empty() {
+            self.lists.remove(&shard);
+        }
+    }
+
+    #[inline]
+    fn get_open_segment(&mut self, shard: Shard) -> &mut Segment {
+        self.lists.get_mut(&shard).and_then(|list| list.segments.back_mut()).expect("the shard is open")
+    }
+
+    /// States that the open `shard` has all of its messages up to `position`.
+    #[inline]
+    pub(super) fn extend_shard(&mut self, now: Time, shard: Shard, position: u64, last_message_position: u64) {
+        let segment = self.get_open_segment(shard);
+        (segment.span.through, segment.last_message_position) = (position, Some(last_message_position));
+        if segment.rows.is_empty() {
+            segment.times = [now; 2];
+        }
+    }
+
+    /// Leaves the message at `position` out of the spans of the open `shard`.
+    pub(super) fn skip_message(&mut self, now: Time, shard: Shard, position: u64, previous_position: u64) {
+        if self.get_open_segment(shard).rows.is_empty() {
+            *self.get_open_segment(shard) = Segment::new(now, position);
+        } else {
+            self.extend_shard(now, shard, position - 1, previous_position);
+            self.close_shard(shard);
+            self.open_shard(now, shard, position);
+        }
+    }
+
+    /// Appends the next message of the open `shard`.
+    #[inline]
+    pub(super) fn push_entry(&mut self, context: &Context, shard: Shard, entry: Entry) {
+        let (now, duration) = (context.now, context.config.tuning.history_duration);
+        let segments = &mut self.lists.get_mut(&shard).expect("the shard is open").segments;
+        let mut segment = segments.back_mut().expect("a list is not empty");
+        self.memory_bytes -= segment.get_memory_bytes();
+        if let Some(last_position) = segment.rows.last().map(|row| row.position)
+            && (!segment.has_space_for(entry.body) || (now - segment.times[0]) * SEGMENTS_PER_DURATION > duration)
+        {
+            let mut next = Segment::new(now, last_position);
+            next.reserve_like(segment);
+            segment.truncate_span(last_position);
+            segment.shrink_capacity();
+            self.memory_bytes += segment.get_memory_bytes();
+            segments.push_back(next);
+            segment = segments.back_mut().expect("it was just added");
+        }
+        if segment.rows.is_empty() {
+            (segment.times[0], self.expires_at) = (now, self.expires_at.min(now + duration));
+        }
+        segment.times[1] = now;
+        segment.push_entry(entry);
+        self.memory_bytes += segment.get_memory_bytes();
+    }
+
+    /// Adds a copy from another daemon, unless its span overlaps a stored one.
+    pub(super) fn insert_segment(&mut self, shard: Shard, mut segment: Segment) {
+        if self.find_gap(shard, segment.span) == Some(segment.span) {
+            segment.shrink_capacity();
+            (self.memory_bytes, self.expires_at) = (self.memory_bytes + segment.get_memory_bytes(), Time(0));
+            let segments = &mut self.lists.entry(shard).or_default().segments;
+            segments.insert(segments.partition_point(|each| each.span.after < segment.span.after), segment);
+        }
+    }
+
+    /// Returns the first part of `span` that `shard` lacks, and that its recorder will not add.
+    pub(super) fn find_gap(&self, shard: Shard, mut span: Span) -> Option<Span> {
+        for stored in self.lists.get(&shard).into_iter().flat_map(SegmentList::iterate_spans) {
+            if stored.after > span.after {
+                span.through = span.through.min(stored.after);
+                break;
+            }
+            span.after = span.after.max(stored.through);
+        }
+        (!span.is_empty()).then_some(span)
+    }
+
+    /// Whether the recorder of `shard` has yet to reach `position`.
+    pub(super) fn is_behind(&self, shard: Shard, position: u64) -> bool {
+        let open_segment = self.lists.get(&shard).filter(|list| list.is_open).and_then(|list| list.segments.back());
+        open_segment.is_some_and(|segment| segment.span.through < position)
+    }
+
+    /// Iterates over the segments of `shard` that end after `position`.
+    pub(super) fn iterate_after(&self, shard: Shard, position: u64) -> impl Iterator<Item = &Segment> {
+        let segments = self.lists.get(&shard).into_iter().map(|list| &list.segments);
+        segments
+            .flat_map(move |segments| segments.range(segments.partition_point(|each| each.span.through <= position)..))
+    }
+
+    pub(super) fn iterate_segments(&self) -> impl Iterator<Item = (Shard, &Segment)> {
+        self.lists.iter().flat_map(|(&shard, list)| list.segments.iter().map(move |segment| (shard, segment)))
+    }
+
+    /// Lists the spans, of which adjacent ones are merged.
+    pub(super) fn list_spans(&self) -> Vec<(Shard, Span)> {
+        let mut spans: Vec<(Shard, Span)> = Vec::new();
+        for (&shard, list) in &self.lists {
+            let first_index = spans.len();
+            for span in list.iterate_spans().rev() {
+                let is_full = spans.len() == first_index + MAX_SPAN_COUNT;
+                match spans[first_index..].last_mut() {
+                    Some((_, later)) if later.after == span.through => later.after = span.after,
+                    _ if is_full => break,
+                    _ => spans.push((shard, span)),
+                }
+            }
+        }
+        spans
+    }
+
+    /// See [`Inventory::expiring_position`](crate::format::messages::history::Inventory::expiring_position).
+    pub(super) fn find_expiring_position(&self, context: &Context) -> u64 {
+        let duration = context.config.tuning.history_duration;
+        let max_age = duration - MAX_EXPIRY_MARGIN.min(duration / 8);
+        let is_nearly_full = 8 * self.get_free_bytes() < self.memory_bytes;
+        let find_position = |list: &SegmentList| {
+            let old_count = list.segments.partition_point(|segment| context.now - segment.times[1] >= max_age);
+            let expiring_count = old_count.max(if is_nearly_full { list.segments.len() / 8 } else { 0 });
+            list.segments.range(..expiring_count).rev().find_map(|segment| Some(segment.rows.last()?.position))
+        };
+        self.lists.values().filter_map(find_position).max().unwrap_or(0)
+    }
+
+    /// Discards the segments that are too old, and then the oldest ones until the rest fits the memory that the retention
+    /// and the clients leave unused. This daemon uses `retained_bytes` of `retention_bytes`.
+    #[inline]
+    pub(super) fn enforce_limits(&mut self, context: &mut Context, retained_bytes: usize) {
+        let tuning = &context.config.tuning;
+        let max_bytes = if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes };
+        let limit_bytes =
+            compute_limit(max_bytes, [(retained_bytes, tuning.retention_bytes), context.output.get_receive_memory()]);
+        self.limit_bytes = Some(limit_bytes);
+        if context.check_deadline(self.expires_at) || self.memory_bytes > limit_bytes {
+            self.discard_segments(context, limit_bytes);
+        }
+    }
+
+    fn discard_segments(&mut self, context: &mut Context, limit_bytes: usize) {
+        for _ in 0..MAX_DISCARD_COUNT {
+            let candidates =
+                self.lists.iter().filter_map(|(&shard, list)| Some((list.find_discardable()?.times[1], shard)));
+            let Some((time, shard)) = candidates.min() else {
+                self.expires_at = Time::NEVER;
+                return;
+            };
+            self.expires_at = time + context.config.tuning.history_duration;
+            if !context.check_deadline(self.expires_at) && self.memory_bytes <= limit_bytes {
+                return;
+            }
+            self.discard_first_segment(context.now, shard);
+        }
+        context.wake_now();
+    }
+
+    fn discard_first_segment(&mut self, now: Time, shard: Shard) {
+        let list = self.lists.get_mut(&shard).expect("the shard has a segment");
+        let first = list.segments.pop_front().expect("a list is not empty");
+        let last_position = first.rows.last().map(|row| row.position);
+        self.memory_bytes -= first.get_memory_bytes();
+        self.expired_position = self.expired_position.max(last_position.unwrap_or(first.span.through));
+        match last_position.filter(|_| list.is_open) {
+            _ if !list.segments.is_empty() => {}
+            Some(position) => {
+                let mut rest = Segment::new(now, position);
+                (rest.span.through, rest.last_message_position) = (first.span.through, first.last_message_position);
+                self.memory_bytes += rest.get_memory_bytes();
+                list.segments.push_back(rest);
+            }
+            None => _ = self.lists.remove(&shard),
+        }
+    }
+
+    /// For tests: changes every stored message.
+    pub fn corrupt_messages(&mut self) {
+        self.lists.values_mut().flat_map(|list| &mut list.segments).for_each(Segment::corrupt_bodies);
+    }
+}

@@ -1,0 +1,69 @@
+//! Connects the history to the rest of an incarnation.
+
+use std::net::SocketAddr;
+
+use super::Participant;
+use crate::format::messages::history::HistoryMessage;
+use crate::history::{Environment, History, HistoryStore};
+use crate::transport::context::Context;
+
+impl Participant {
+    /// A daemon that has diverged or is behind its own past can have messages at wrong positions.
+    fn has_valid_history(&self) -> bool {
+        !self.delivery.has_failed && !self.is_rolled_back()
+    }
+
+    #[inline]
+    fn run_history(
+        &mut self,
+        is_stopping: bool,
+        is_available: bool,
+        action: impl FnOnce(&mut History, &Environment, &mut HistoryStore),
+    ) {
+        if !self.has_valid_history() {
+            return;
+        }
+        let is_busy = self.replica.get_upstream().is_some_and(|upstream| upstream.has_unapplied_entries());
+        let is_exiting = is_stopping && self.is_removed && !self.replica.is_awaiting_successor();
+        let ((store, sequencer, successors), ring) =
+            (self.replica.get_history_store_mut(), self.delivery.ring.as_ref());
+        let environment = Environment {
+            members: ring.map_or(&[], |ring| &ring.members),
+            followers: &self.delivery.followers,
+            successors,
+            ring_epoch: ring.map_or(0, |ring| ring.epoch),
+            sequencer,
+            is_busy,
+            is_available,
+            is_stopping,
+            is_exiting,
+        };
+        action(&mut self.history, &environment, store);
+    }
+
+    pub fn handle_history_message(
+        &mut self,
+        context: &mut Context,
+        is_stopping: bool,
+        source: SocketAddr,
+        message: HistoryMessage,
+    ) {
+        self.run_history(is_stopping, true, |history, environment, store| {
+            history.handle_message(context, environment, store, source, message)
+        });
+    }
+
+    pub fn poll_history(&mut self, context: &mut Context, is_stopping: bool, is_available: bool) {
+        // The items for active daemons do not count: a short stall would discard the history just before it is needed.
+        let retained_bytes =
+            self.replica.get_upstream().map_or(0, |upstream| upstream.replicated.store.archive.get_byte_count());
+        self.run_history(is_stopping, is_available, |history, environment, store| {
+            history.poll_output(context, environment, store, retained_bytes)
+        });
+    }
+
+    /// Whether a daemon that its stop has removed may exit.
+    pub fn has_handed_over_history(&self) -> bool {
+        !self.has_valid_history() || self.history.is_handed_over()
+    }
+}

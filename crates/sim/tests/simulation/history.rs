@@ -1,0 +1,302 @@
+//! The history and its replay. Each run's final check compares the replayed messages with the live ones.
+
+use std::time::Duration;
+
+use ordercast_core::status::{Counters, Role};
+use ordercast_sim::{
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, ReplayId, ReplayResult, Simulation,
+    WorkloadParameters,
+};
+use ordercast_wire::subscription::HistoryGap;
+
+use crate::support::{
+    MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, disable_followers,
+    has_all_replicas,
+};
+
+const COMMIT_COPIES: usize = 3;
+const ALL_GROUPS: &[&str] = &["*"];
+
+/// Returns 3 ring members, 9 followers and 6 leaves.
+fn build_follower_parameters() -> Parameters {
+    let mut parameters = build_ring_parameters(18, 3);
+    parameters.settings.commit_copies = COMMIT_COPIES;
+    parameters.tuning.replica_count = Some(12);
+    parameters
+}
+
+/// A cluster under a workload, and a position from before that.
+struct HistoryCluster {
+    simulation: Simulation,
+    cursor: u64,
+}
+
+impl HistoryCluster {
+    fn start_default(parameters: Parameters) -> Self {
+        Self::start_workload(parameters, |_| {})
+    }
+
+    /// Runs the workload for 0.5 s at 2,000 operations/s, and then continues it at a tenth of that.
+    fn start_workload(parameters: Parameters, change_workload: impl FnOnce(&mut WorkloadParameters)) -> Self {
+        let mut workload = WorkloadParameters::new(2 * parameters.host_count.max(3));
+        change_workload(&mut workload);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+        simulation.run_for(SECOND);
+        simulation.cluster.record_live_messages();
+        let cursor = simulation.cluster.get_status(0).position;
+        simulation.start_workload(workload);
+        simulation.run_for(500 * MILLISECOND);
+        simulation.get_workload_mut().mean_interval *= 10;
+        Self { simulation, cursor }
+    }
+
+    fn list_hosts(&self, role: Role) -> Vec<HostIndex> {
+        self.simulation.cluster.list_hosts_with_role(role)
+    }
+
+    fn get_counters(&self, host: HostIndex) -> Counters {
+        self.simulation.cluster.get_node(host).expect("the daemon runs").get_counters()
+    }
+
+    fn wait_for_results(&mut self, replays: &[ReplayId]) -> Vec<ReplayResult> {
+        let list_results =
+            |cluster: &Cluster| Option::<Vec<_>>::from_iter(replays.iter().map(|&id| cluster.get_replay_result(id)));
+        self.simulation.wait_until("the replays have ended", 20 * SECOND, |cluster| list_results(cluster).is_some());
+        list_results(&self.simulation.cluster).unwrap()
+    }
+
+    fn run_replay(&mut self, host: HostIndex, after: Option<u64>, patterns: &[&str]) -> ReplayResult {
+        let replay = self.simulation.cluster.start_replay(host, after, patterns);
+        self.wait_for_results(&[replay])[0]
+    }
+
+    /// Replays every group since the start of the workload.
+    #[track_caller]
+    fn assert_complete_history(&mut self, host: HostIndex) {
+        let result = self.run_replay(host, Some(self.cursor), ALL_GROUPS);
+        assert!(result.gap.is_none() && result.message_count > 500, "d{host}: {result:?}");
+    }
+
+    fn restart_gracefully(&mut self, hosts: &[HostIndex]) {
+        let cluster = &mut self.simulation.cluster;
+        let stop = cluster.inject_fault(Fault::Stop(hosts.to_vec()));
+        let have_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
+        self.simulation.wait_until("the daemons have exited", 5 * SECOND, have_exited);
+        self.simulation.cluster.heal_fault(stop);
+        self.simulation.wait_until_formed();
+    }
+
+    fn crash_daemons(&mut self, hosts: &[HostIndex]) {
+        self.simulation.cluster.restart_daemons(hosts);
+        self.simulation.run_for(100 * MILLISECOND);
+        self.simulation.wait_until_formed();
+    }
+}
+
+#[test]
+fn every_role_replays_groups_and_prefixes() {
+    let all_parameters =
+        [build_parameters(1), disable_followers(build_ring_parameters(6, 3)), build_follower_parameters()];
+    for parameters in all_parameters {
+        let mut cluster = HistoryCluster::start_workload(parameters, |workload| {
+            (workload.group_count, workload.large_payload_probability) = (14, 0.004);
+        });
+        let roles = [Role::RingMember, Role::Replica, Role::Leaf];
+        for host in Vec::from_iter(roles.iter().filter_map(|&role| cluster.list_hosts(role).pop())) {
+            let all_patterns: [&[&str]; 5] = [&["g1"], &["g1*"], &["g2", "g3", "g1*"], ALL_GROUPS, &["unused"]];
+            let start_replay = |patterns| cluster.simulation.cluster.start_replay(host, Some(cluster.cursor), patterns);
+            let replays = all_patterns.map(start_replay);
+            let results = cluster.wait_for_results(&replays);
+            assert!(results.iter().all(|result| result.gap.is_none()), "d{host}: {results:?}");
+            let counts = Vec::from_iter(results.iter().map(|result| result.message_count));
+            assert!(counts[0] > 30 && counts[..4].is_sorted_by(|a, b| a < b) && counts[4] == 0, "d{host}: {counts:?}");
+        }
+        cluster.simulation.finish_run();
+    }
+}
+
+#[test]
+fn steady_state_sends_no_datagram_for_the_history() {
+    let cluster = HistoryCluster::start_default(build_follower_parameters());
+    assert!(cluster.list_hosts(Role::Replica).iter().all(|&host| cluster.get_counters(host).history_bytes > 0));
+    assert_eq!(cluster.simulation.finish_run().datagram_counts.get("History"), None);
+}
+
+#[test]
+fn history_survives_a_rolling_restart() {
+    let all_parameters =
+        [build_parameters(3), disable_followers(build_ring_parameters(4, 1)), build_follower_parameters()];
+    for parameters in all_parameters {
+        let batch_size = parameters.host_count.div_ceil(6);
+        let hosts = Vec::from_iter(0..parameters.host_count);
+        let mut cluster = HistoryCluster::start_default(parameters);
+        hosts.chunks(batch_size).for_each(|hosts| cluster.restart_gracefully(hosts));
+        cluster.assert_complete_history(0);
+        cluster.simulation.finish_run();
+    }
+}
+
+/// The daemons that take the shards of one message must differ too.
+#[test]
+fn history_survives_crashes_after_a_rolling_restart() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    (0..18).for_each(|host| cluster.restart_gracefully(&[host]));
+    let mut hosts = Vec::from_iter(0..18);
+    hosts.sort_by_key(|&host| std::cmp::Reverse(cluster.get_counters(host).history_bytes));
+    hosts[..COMMIT_COPIES - 1].iter().for_each(|&host| cluster.crash_daemons(&[host]));
+    cluster.assert_complete_history(hosts[0]);
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn history_survives_fewer_crashes_than_commit_copies() {
+    for first_index in [0, 1, 4] {
+        let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+        let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+        let crashed = Vec::from_iter(followers[first_index..].iter().copied().step_by(3).take(COMMIT_COPIES - 1));
+        cluster.simulation.cluster.inject_fault(Fault::Crash(crashed));
+        cluster.assert_complete_history(leaf);
+        cluster.simulation.finish_run();
+    }
+}
+
+#[test]
+fn ring_members_fill_a_restarted_one() {
+    let mut cluster = HistoryCluster::start_default(build_parameters(3));
+    for host in 0..3 {
+        cluster.crash_daemons(&[host]);
+        cluster.simulation.run_for(2 * SECOND);
+    }
+    cluster.assert_complete_history(0);
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn demoted_followers_keep_their_history() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let followers = cluster.list_hosts(Role::Replica);
+    for hosts in followers.chunks(2) {
+        let pause = cluster.simulation.cluster.inject_fault(Fault::Pause(hosts.to_vec()));
+        cluster.simulation.run_for(600 * MILLISECOND);
+        cluster.simulation.cluster.heal_fault(pause);
+        cluster.simulation.wait_until_formed();
+    }
+    assert!(followers.iter().filter(|host| cluster.list_hosts(Role::Leaf).contains(host)).count() >= COMMIT_COPIES);
+    cluster.assert_complete_history(followers[0]);
+    assert!((0..18).all(|host| cluster.get_counters(host).history_copied_bytes == 0));
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn loss_of_every_holder_is_reported_and_the_oldest_position_follows_it() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+    followers.chunks(2).for_each(|hosts| cluster.crash_daemons(hosts));
+    cluster.simulation.run_for(SECOND);
+    assert_eq!(cluster.run_replay(leaf, Some(cluster.cursor), &["g0"]).gap, Some(HistoryGap::Lost));
+    let result = cluster.run_replay(leaf, None, ALL_GROUPS);
+    assert!(result.gap.is_none() && result.start_position > cluster.cursor && result.message_count > 100, "{result:?}");
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn replay_waits_for_holders_that_do_not_answer() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
+    let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let replay = cluster.simulation.cluster.start_replay(leaf, Some(cluster.cursor), ALL_GROUPS);
+    cluster.simulation.run_for(3 * SECOND);
+    assert_eq!(cluster.simulation.cluster.get_replay_result(replay), None);
+    cluster.simulation.cluster.heal_fault(fault);
+    assert_eq!(cluster.wait_for_results(&[replay])[0].gap, None);
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn old_messages_expire_and_the_rest_stays() {
+    for mut parameters in [build_parameters(1), build_follower_parameters()] {
+        parameters.tuning.history_duration = 2 * SECOND;
+        let host = parameters.host_count - 1;
+        let mut cluster = HistoryCluster::start_default(parameters);
+        cluster.simulation.run_for(2 * SECOND);
+        let recent_position = cluster.simulation.cluster.get_status(host).position;
+        cluster.simulation.run_for(1500 * MILLISECOND);
+        assert_eq!(cluster.run_replay(host, Some(recent_position), ALL_GROUPS).gap, None);
+        let result = cluster.run_replay(host, None, ALL_GROUPS);
+        assert!(
+            result.gap.is_none() && (cluster.cursor + 1..recent_position).contains(&result.start_position),
+            "{result:?}"
+        );
+        assert_eq!(cluster.run_replay(host, Some(cluster.cursor), ALL_GROUPS).gap, Some(HistoryGap::Expired));
+        cluster.simulation.finish_run();
+    }
+}
+
+#[test]
+fn quiet_cluster_keeps_a_cursor_valid_beyond_the_duration() {
+    let mut parameters = build_follower_parameters();
+    parameters.tuning.history_duration = SECOND;
+    let mut cluster = HistoryCluster::start_default(parameters);
+    cluster.simulation.get_workload_mut().mean_interval = Duration::from_secs(100_000);
+    cluster.simulation.run_for(500 * MILLISECOND);
+    let position = (0..18).map(|host| cluster.simulation.cluster.get_status(host).position).max();
+    cluster.simulation.run_for(2 * SECOND);
+    assert!((0..18).all(|host| cluster.get_counters(host).history_bytes < 1000));
+    (0..18).for_each(|host| cluster.restart_gracefully(&[host]));
+    assert_eq!(cluster.run_replay(0, position, ALL_GROUPS).gap, None);
+    assert_eq!(cluster.run_replay(0, Some(cluster.cursor), ALL_GROUPS).gap, Some(HistoryGap::Expired));
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn history_stays_within_its_limit_and_the_unused_retention() {
+    const LIMIT_BYTES: usize = 600 << 10;
+    for (history_bytes, retention_bytes) in [(LIMIT_BYTES, 256 << 20), (512 << 20, LIMIT_BYTES), (0, 256 << 20)] {
+        let mut parameters = build_parameters(3);
+        (parameters.tuning.history_bytes, parameters.tuning.retention_bytes) = (history_bytes, retention_bytes);
+        let mut cluster = HistoryCluster::start_workload(parameters, |workload| workload.min_payload_bytes = 1500);
+        let max_bytes = history_bytes.min(retention_bytes) as u64;
+        assert!((max_bytes / 2..=max_bytes + 1000).contains(&cluster.get_counters(0).history_bytes));
+        assert_eq!(cluster.run_replay(0, Some(cluster.cursor), ALL_GROUPS).gap, Some(HistoryGap::Expired));
+        let result = cluster.run_replay(0, None, ALL_GROUPS);
+        assert!(result.gap.is_none() && (result.message_count > 100) == (max_bytes > 0), "{result:?}");
+        cluster.simulation.finish_run();
+    }
+}
+
+#[test]
+fn corrupt_copies_are_read_from_other_holders() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (member, follower) = (cluster.list_hosts(Role::RingMember)[0], cluster.list_hosts(Role::Replica)[0]);
+    [member, follower].into_iter().for_each(|host| cluster.simulation.cluster.corrupt_history(host));
+    cluster.assert_complete_history(member);
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn replay_tolerates_loss_and_reordering() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let delay = Impairment::Delay { probability: 0.3, min: Duration::ZERO, max: 5 * MILLISECOND };
+    cluster.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("History"), 0.1));
+    cluster.simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("History"), delay)]));
+    cluster.assert_complete_history(cluster.list_hosts(Role::Leaf)[0]);
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn clients_of_one_daemon_share_their_reads() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let leaf = cluster.list_hosts(Role::Leaf)[0];
+    let sum_sent_bytes =
+        |cluster: &HistoryCluster| (0..18).map(|host| cluster.get_counters(host).history_sent_bytes).sum::<u64>();
+    cluster.assert_complete_history(leaf);
+    let single_bytes = sum_sent_bytes(&cluster);
+    let replays = Vec::from_iter(
+        (0..50).map(|index| cluster.simulation.cluster.start_replay(leaf, Some(cluster.cursor + index), ALL_GROUPS)),
+    );
+    assert!(cluster.wait_for_results(&replays).iter().all(|result| result.gap.is_none()));
+    assert!(sum_sent_bytes(&cluster) < 3 * single_bytes);
+    cluster.simulation.finish_run();
+}
