@@ -5,7 +5,7 @@
 | Fault | Fix | Rejected |
 | --- | --- | --- |
 | As process 1, a starting daemon ignored SIGTERM, as did `listen`, `send` and the other commands | Process 1 installs handlers that exit with 128 plus the signal | Shipping an init program: each image would need it |
-| A DNS record that was 5 s late ended the start | The start repeats its load for 60 s after a failed lookup, or while no interface has its address. It prints the cause at once | Retrying every error: a wrong file must fail quickly. So a list of IP addresses without a local one still fails at once, unless `name` selects an entry |
+| A DNS record that was 5 s late ended the start | The start repeats its load for 60 s after a failed lookup, also of `metrics_address`, or while no interface has its address. It prints the cause at once | Retrying every error: a wrong file must fail quickly. So a list of IP addresses without a local one still fails at once, unless `name` selects an entry |
 | The survey of a start used a second UDP port, which the documented firewall rule blocks | It binds the daemon's own port. It moved to the main thread, so that it has closed that port before the daemon binds it | A lock between the two loads |
 | A rejected socket option was reported as a failed bind | Each is optional, and logged by name | |
 | Without `unshare`, each growth of the descriptor table stalled the event loop | The table then grows once at the start, by at most 0.5 MB with the default limit | Growing it always: 400 daemons on one machine would pay for nothing |

@@ -22,5 +22,5 @@ and 30 pauses of a ring member for 70 ms did not change its token hold time, bec
 The process test runs Prometheus with the shipped rules, with each minute shortened to a second, and takes about 43 s beside the other tests. It covers a healthy run,
 every query of the dashboard, a slow reader, stalls, a pause, a removal and the loss of the quorum. `failure_alerts.rs` has the other rows of the table of failures, in five tests with their own clusters.
 A path that drops full datagrams showed in no metric, because the cluster falls back to smaller ones without a suspension. It now has a gauge and an alert.
-No test has a leaf that is late without loss, or SIGTERM without a quorum.
+A late leaf is tested only with loss, and not with a CPU quota or a full link.
 No Grafana has loaded the dashboard.

@@ -55,6 +55,15 @@ fn daemons_wait_for_their_own_records_and_addresses() {
 }
 
 #[test]
+fn daemon_waits_for_the_record_of_its_metrics_address() {
+    let Some(mut cluster) = RoutedCluster::create("name = 'h1'\nmetrics_address = 'metrics:0'") else { return };
+    cluster.start_daemon(1);
+    cluster.daemons[0].as_ref().unwrap().wait_for_stderr(RETRY_MESSAGE);
+    cluster.publish_records("10.0.1.2 h1 metrics\n");
+    cluster.daemons[0].as_ref().unwrap().wait_for_stderr("metrics_address=10.0.1.2:");
+}
+
+#[test]
 fn early_start_needs_only_the_documented_port() {
     let Some(mut cluster) = RoutedCluster::start("") else { return };
     if !cluster.delay_lookups() {

@@ -159,12 +159,16 @@ fn failures_of_a_minority_and_of_a_majority_show() {
     let mut failed_indices = minority.concat();
     prometheus.expect_alerts(&["QuorumAtRisk", "DaemonDown"], || kill_daemons(&mut cluster, &failed_indices));
 
-    // The majority returns as after a reboot.
+    // A further daemon stops without a quorum, and the majority then returns as after a reboot.
     failed_indices.extend(select_daemons(&cluster, Role::RingMember, 1, &failed_indices));
     prometheus.expect_alerts(&["NoQuorum"], || kill_daemons(&mut cluster, &failed_indices[3..]));
+    let stopped_index = select_daemons(&cluster, Role::Leaf, 1, &failed_indices)[0];
+    let alert = format_alert("DaemonDown", &format_instance(&cluster, stopped_index));
+    prometheus.expect_increases(&[&alert], || cluster.send_signal(stopped_index, Signal::SIGTERM).unwrap());
     for &index in &failed_indices {
         fs::remove_file(cluster.get_socket_path(index).with_extension("sock.generation")).unwrap();
     }
+    failed_indices.push(stopped_index);
     restart_daemons(&mut cluster, &failed_indices);
 
     let members = select_daemons(&cluster, Role::RingMember, 2, &[]);

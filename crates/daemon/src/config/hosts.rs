@@ -42,7 +42,7 @@ pub(super) struct UnidentifiedHost {
 /// A name has no record now, but can have one later.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct FailedLookup(String);
+pub(super) struct FailedLookup(pub String);
 
 /// Whether a later load can succeed although the file is unchanged.
 pub(crate) fn is_lookup_failure(error: &anyhow::Error) -> bool {

@@ -428,7 +428,12 @@ fn parse_metrics_address(text: Option<&str>) -> anyhow::Result<Option<SocketAddr
     if text.eq_ignore_ascii_case("off") {
         return Ok(None);
     }
-    let address = std::net::ToSocketAddrs::to_socket_addrs(text).ok().and_then(|mut addresses| addresses.next());
+    let address = match std::net::ToSocketAddrs::to_socket_addrs(text) {
+        Err(error) if error.kind() != std::io::ErrorKind::InvalidInput => {
+            bail!(hosts::FailedLookup(format!("metrics_address = {text:?}: {error}")))
+        }
+        result => result.ok().and_then(|mut addresses| addresses.next()),
+    };
     ensure!(address.is_some(), "metrics_address = {text:?}: expected \"off\" or an address with a port");
     Ok(address)
 }
