@@ -28,7 +28,7 @@ voters:
   minReadySeconds: 30
   # Set no CPU limit, because a throttled daemon counts as paused.
   resources:
-    requests: { cpu: "1", memory: 1Gi }
+    requests: { cpu: "1", memory: 2Gi }
   nodeSelector: {}
   tolerations: []
 
@@ -36,9 +36,10 @@ voters:
 nonVoters:
   # The directory on each node with `ordercast.sock`. Each release needs its own. Empty selects /run/ordercast-NAMESPACE-RELEASE.
   socketDirectory: ""
+  # A follower also stores history, up to limits.history_bytes.
   replicaEligible: true
   minReadySeconds: 5
   resources:
-    requests: { cpu: 250m, memory: 512Mi }
+    requests: { cpu: 250m, memory: 1Gi }
   nodeSelector: {}
   tolerations: []
