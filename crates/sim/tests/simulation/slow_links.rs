@@ -483,6 +483,29 @@ fn large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue() {
     [2, 3, 7, 11].into_iter().for_each(|seed| assert_burst_passes_limit(seed, limit, true, 240 * SECOND));
 }
 
+/// Bug 2202. The message needs over 32 s, so a move after `removal_timeout` would also remove the leaf.
+#[test]
+fn short_outage_of_a_slow_downlink_does_not_restart_a_large_message() {
+    let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(7, 3)));
+    let cluster = &mut simulation.cluster;
+    let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
+    let [member_client, leaf_client] = [member, leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+    cluster.join_group(leaf_client, "g0");
+    let impair_downlink = |impairment| Fault::Links(vec![LinkRule::impair_inbound(&[leaf], Filter::All, impairment)]);
+    cluster.inject_fault(impair_downlink(Impairment::RateLimit { kilobits_per_second: 250, queue_bytes: 16_000 }));
+    simulation.run_for(2 * SECOND);
+    assert!(simulation.cluster.send_message(member_client, Service::Agreed, &["g0"], 1_000_000));
+    simulation.run_for(15 * SECOND);
+    let upstream = simulation.cluster.get_upstream(leaf);
+    let outage = simulation.cluster.inject_fault(impair_downlink(BLOCKED));
+    simulation.run_for(400 * MILLISECOND);
+    simulation.cluster.heal_fault(outage);
+    simulation.run_for(2 * SECOND);
+    assert!(simulation.cluster.is_open(leaf_client), "the leaf's client was disconnected");
+    assert_eq!(simulation.cluster.get_upstream(leaf), upstream);
+    simulation.finish_run();
+}
+
 /// Bug 994.
 #[test]
 fn burst_passes_an_uplink_of_125_kbit_s() {

@@ -647,9 +647,9 @@ impl Participant {
             let follower = context.random.choice(followers).map(|&(_, address)| address);
             let is_behind = self.uplink.as_ref().is_some_and(|uplink| uplink.delivery_state.is_behind());
             let has_burst = self.uplink.as_ref().is_some_and(|uplink| uplink.has_recent_burst(context));
-            let is_shaped = has_burst
-                && is_transferring
-                && context.now - self.heard_at < context.get_duration(Timeouts::MAX_SILENCE_LIMIT);
+            // A shaper, or a few other datagrams on a slow link, interrupt the stream. A move would repeat a large item.
+            let is_on_slow_link =
+                is_transferring && context.now - self.heard_at < context.get_duration(Timeouts::MAX_SILENCE_LIMIT);
             let Identity { incarnation, address, .. } = self.identity;
             let request = Control::Reattach(ReattachRequest {
                 generation,
@@ -659,7 +659,7 @@ impl Participant {
                 attachment_number: self.uplink.as_ref().filter(|_| context.now < silent_at).map(|uplink| uplink.number),
                 is_forwarded: false,
                 is_repeated,
-                is_transferring: is_shaped || ((is_transferring || is_behind || has_burst) && context.now < silent_at),
+                is_transferring: is_on_slow_link || ((is_behind || has_burst) && context.now < silent_at),
             });
             context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }
