@@ -55,7 +55,7 @@ impl RetentionLimiter {
         if !archive.is_compacting() {
             return;
         }
-        archive.continue_compaction(sequencer, |PayloadRef { id, holders, .. }| {
+        archive.continue_compaction(sequencer, self.was_over_limit, |PayloadRef { id, holders, .. }| {
             if self.was_over_limit
                 && holders.slots.iter().all(|&slot| sequencer.is_holder_since(slot, holders.position))
             {

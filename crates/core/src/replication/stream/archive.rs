@@ -12,6 +12,8 @@ use crate::sequencer::Sequencer;
 
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;
+/// That number above the retention limit. The archive keeps growing until the compaction has selected a daemon to remove.
+const URGENT_STEP_ITEM_COUNT: usize = 4096;
 
 /// The items in one index of an [`ItemQueue`].
 const INDEX_ITEM_COUNT: usize = 256;
@@ -150,9 +152,15 @@ impl Archive {
     }
 
     /// `keeps_payload` returns whether this replica goes on storing the payload of a needed item.
-    pub fn continue_compaction(&mut self, sequencer: &Sequencer, mut keeps_payload: impl FnMut(&PayloadRef) -> bool) {
+    pub fn continue_compaction(
+        &mut self,
+        sequencer: &Sequencer,
+        is_urgent: bool,
+        mut keeps_payload: impl FnMut(&PayloadRef) -> bool,
+    ) {
         let Some(mut kept_usage) = self.kept_usage.take() else { return };
-        for _ in 0..STEP_ITEM_COUNT / INDEX_ITEM_COUNT {
+        let item_count = if is_urgent { URGENT_STEP_ITEM_COUNT } else { STEP_ITEM_COUNT };
+        for _ in 0..item_count / INDEX_ITEM_COUNT {
             let Some(items) = self.items.indexes.pop_front() else { break };
             for item in items.iterate_items(0) {
                 if item.is_needed(sequencer) {

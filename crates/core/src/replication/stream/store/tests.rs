@@ -97,12 +97,12 @@ fn steps_during_a_compaction_keep_the_order() {
     }
     let sequencer = build_sequencer(100, true);
     store.archive.begin_compaction(&sequencer, false);
-    store.archive.continue_compaction(&sequencer, |_| false);
+    store.archive.continue_compaction(&sequencer, false, |_| false);
     assert!(store.archive.is_compacting());
     while release_step(&mut store, &sequencer) || store.archive.is_compacting() {
         assert_complete_stream(&store, 100);
         if store.archive.is_compacting() {
-            store.archive.continue_compaction(&sequencer, |_| false);
+            store.archive.continue_compaction(&sequencer, false, |_| false);
         }
     }
     assert_complete_stream(&store, 100);
