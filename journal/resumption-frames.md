@@ -6,49 +6,11 @@ Every restart of a client or its daemon loses the updates in between, and sendin
 history in the replicas' memory. Four more libraries are to be written before that history exists, so the frames are fixed first, and
 they must leave the logic to the daemon and the implementation free. Nothing here is measured: the choices follow from the cases below.
 
-`crates/wire` has the codecs, and its `tests/resumption.rs` pins the bytes. The daemon implements only `grant`. It grants neither other
-capability, and ends a connection that sends their frames with `protocol_violation`. Once it does, this specification moves to
-`docs/client-protocol.md`, whose notation it uses.
+`crates/wire` has the codecs, its `tests/resumption.rs` pins the bytes, and the [protocol page](../docs/client-protocol.md#subscriptions) has the specification.
+The daemon's implementation needed no change of a frame. It changed these rules of the first draft:
 
-## Frames
-
-`prefix` is `text: name` (0 to 255 bytes), `shard_index: u32`, `shard_count: u32`. It matches the groups that start with the text and whose
-name's CRC-32, modulo `shard_count`, is `shard_index`. It never matches `$daemons` or a direct address.
-
-| Capability | Type | Frame | Body |
-| --- | --- | --- | --- |
-| 7 `subscriptions` | 0x07 | SUBSCRIBE | `start: u8` (0 now, 1 after `generation: u64`, `position: u64`, 2 oldest), then targets up to the end: 0 and a group `name`, or 1 and a `prefix` |
-| | 0x08 | UNSUBSCRIBE | `prefix` |
-| | 0x16 | SUBSCRIPTION | `position: u64`, `is_subscribed: bool`, `prefix` |
-| | 0x17 | SUBSCRIPTION_REFUSED | `reason: u8` as in JOIN_REFUSED, `prefix` |
-| | 0x18 | REPLAYED | As MESSAGE |
-| | 0x19 | PROGRESS | `position: u64`, `is_replaying: bool` |
-| | 0x1a | HISTORY_UNAVAILABLE | `reason: u8` (0 `expired`, 1 `lost`, 2 `other_generation`, 3 `future_position`) |
-| 8 `resending` | 0x09 | PREDECESSOR | `generation: u64`, `connection_id: u64` |
-| | 0x1b | OUTCOME | Empty if unknown. Otherwise `request_count: u64`, `denied_send_count: u64` |
-
-SUBSCRIBE and UNSUBSCRIBE are requests: they have a cost, an order among the sends, and the size limit of a SEND. Each target is refused by
-itself, as a join is. A start other than 0 is valid only before any other JOIN or SUBSCRIBE, because a replay would follow later events.
-
-The stream after a SUBSCRIBE with such a start is:
-
-1. A SUBSCRIPTION for each prefix, and a PROGRESS with `is_replaying`. Their position is the cursor's, or the start of the history.
-2. The REPLAYED messages, in order, with PROGRESS frames between them.
-3. If the replay cannot be completed, HISTORY_UNAVAILABLE. It replaces 1 and 2 if that is known at once, except for the SUBSCRIPTION frames, which then have the live position.
-4. A PROGRESS without `is_replaying`, the join views, and the live events.
-
-After any SUBSCRIBE, even one without targets, the daemon sends a PROGRESS at once, and then whenever the stream has been idle for a few
-seconds. No event after bug 109's marker is a valid cursor, and none is needed, because that generation has ended.
-
-The cluster remembers the ended connections that were granted `resending` for as long as its history. PREDECESSOR is free, like FLUSH, and
-its OUTCOME follows once the end of that connection is ordered. If the connection is still open, the query ends it.
-
-## What a library does
-
-- It keeps each request until a CREDIT confirms it, and the position of the last event or PROGRESS that the application has taken.
-- After a disconnect it subscribes after that cursor to the groups of its views and of its unanswered joins, and to its prefixes.
-- It sends PREDECESSOR for the last connection that has taken a request, waits for OUTCOME, and sends the requests after `request_count` again. It also repeats
-  each earlier leave whose view it has not seen. With an unknown outcome it reports the unconfirmed sends, and repeats none.
+- A query ends an open predecessor only on the same daemon, and the cluster remembers a number of connections instead of a duration. See [request-outcomes.md](request-outcomes.md).
+- PROGRESS is periodic on a busy stream too. Detecting an idle one would add a store to every delivery, to save 14 bytes in 3 s.
 
 ## Options
 

@@ -116,6 +116,8 @@ pub(crate) struct Connection {
     pub end_position: u64,
     /// The messages after the tail marker, if there was one. No other field counts them.
     pub tail: Option<Vec<TailDelivery>>,
+    /// The live messages during a replay, before the first join view. Only a direct address can explain one.
+    pub early_deliveries: Vec<(MessageId, u64)>,
     pub reported_generation: Option<u64>,
     /// Equal for connections that share an order. Below `History::generation_ids.len()` if a view identifies it.
     pub generation: u32,

@@ -95,7 +95,7 @@ impl Subscriber {
                     prefix.into()
                 }
             };
-            if start != Start::Now {
+            if start != Start::Now && !self.replay_targets.contains(&target) {
                 self.waiting_targets.extend(matches!(target, SpanTarget::Group(_)).then(|| target.clone()));
                 self.replay_targets.push(target);
             }

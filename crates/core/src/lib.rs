@@ -47,7 +47,7 @@ pub use format::dynamic_settings::DynamicSettings;
 pub use format::group_table::GroupCursor;
 pub use format::membership_cost::MAX_MEMBERSHIP_COST_BYTES;
 pub use format::metrics;
-pub use format::output::{ClientKey, CopyBacklog, InputDeferral, Output};
+pub use format::output::{ClientKey, CopyBacklog, InputDeferral, Output, ReceiveSpace, ResumptionFailure};
 pub use format::status;
 #[cfg(feature = "next-version")]
 pub use format::version::next_version::NEXT_BUILD_VERSIONS;

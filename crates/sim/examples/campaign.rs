@@ -14,6 +14,7 @@ use ordercast_sim::{Report, TraceLevel, run_eligible_non_voters, run_operations,
 #[derive(Parser)]
 struct Arguments {
     /// The first seed. From 100,000,000, the multiples of 3 have hosts whose speeds differ and change.
+    /// From 4,000,000,000, every second block of 64 has clients that resume, resend and subscribe to prefixes.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// The number of seeds.
@@ -47,6 +48,9 @@ struct Totals {
     virtual_time: Duration,
     delivery_count: u64,
     tail_delivery_count: u64,
+    replayed_count: u64,
+    resent_count: u64,
+    history_unavailable_count: u64,
     iteration_count: u64,
     /// Runs in which the leader has found a replica slow.
     replacement_run_count: u64,
@@ -64,6 +68,9 @@ impl Totals {
         self.virtual_time += Duration::from_nanos(report.end_time.0);
         self.delivery_count += report.analysis.summary.delivery_count;
         self.tail_delivery_count += report.analysis.summary.tail_delivery_count;
+        self.replayed_count += report.analysis.summary.replayed_count;
+        self.resent_count += report.analysis.summary.resent_count;
+        self.history_unavailable_count += report.analysis.summary.history_unavailable_count;
         self.iteration_count += report.iteration_count;
         self.replacement_run_count +=
             u64::from(report.events.iter().any(|reported| matches!(reported.event, Event::SlowReplica { .. })));
@@ -121,6 +128,10 @@ fn main() -> ExitCode {
     println!("datagrams: {:?}", totals.datagram_counts);
     println!("{virtual_time:.0?} of virtual time, {iteration_count} iterations, {delivery_count} deliveries");
     println!("{} deliveries followed a tail marker", totals.tail_delivery_count);
+    let Totals { replayed_count, resent_count, history_unavailable_count, .. } = &totals;
+    println!(
+        "{replayed_count} replayed messages, {resent_count} resent ones, {history_unavailable_count} failed replays"
+    );
     println!("a replica was slow in {} runs", totals.replacement_run_count);
     println!("a follower was surplus in {} runs", totals.surplus_run_count);
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);

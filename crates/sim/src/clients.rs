@@ -10,12 +10,14 @@ use ordercast_core::{ClientKey, ConnectError, Node, Time};
 use ordercast_wire::event::{MESSAGE_FRAME, Member, Members, Message, NoticeReason, VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::{peek_frame_size, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
+use ordercast_wire::predecessor::{OUTCOME_FRAME, Outcome};
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{JOIN_REFUSED_FRAME, TAIL_MARKER_FRAME};
 
 use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
 use crate::replays::Replays;
+use crate::subscriber_frames::{KeptRequest, SubscriberState};
 use crate::trace::trace;
 use crate::{HostIndex, Parameters, TraceLevel, get_host_name, parse_host_name};
 
@@ -38,11 +40,14 @@ pub(crate) struct Connection {
     /// The connection id of the sender of the last message that this connection received.
     pub last_sender_id: Option<u64>,
     pub connection_id: u64,
-    handle: ConnectionHandle,
+    /// The one that its daemon was in when it was opened.
+    pub generation: u64,
+    pub subscriber: SubscriberState,
+    pub handle: ConnectionHandle,
     pub key: ClientKey,
     /// Set from a snapshot of the host until its restore, which discards what the connection has received meanwhile.
     pub is_unrecorded: bool,
-    send_count: u32,
+    pub send_count: u32,
     has_tail_marker: bool,
     /// The active daemons according to this connection's views of `$daemons`. Empty while it is not a member.
     active_hosts: Vec<HostIndex>,
@@ -74,7 +79,7 @@ pub(crate) struct Clients {
     ordering_intervals: Option<OrderingIntervals>,
     confirmation_intervals: OrderingIntervals,
     rng: Rng,
-    trace_level: TraceLevel,
+    pub trace_level: TraceLevel,
 }
 
 impl Clients {
@@ -133,6 +138,8 @@ impl Clients {
             is_slow_reader,
             last_sender_id: None,
             connection_id,
+            generation: self.generations[host],
+            subscriber: SubscriberState::default(),
             handle: self.recorder.record_open(now.0, options),
             key,
             is_unrecorded: false,
@@ -176,6 +183,7 @@ impl Clients {
             let request = Request::Send(Content::decode(&encoded).expect("the content is within the limits"));
             node.submit_request(connection.key, request).expect("only a join can fail");
             connection.unconfirmed.push_back((request.get_cost_bytes(), now));
+            connection.subscriber.keep_request(|| KeptRequest::Send(encoded));
         }
         !is_refused
     }
@@ -227,7 +235,7 @@ impl Clients {
         }
     }
 
-    fn get_index(&self, host: HostIndex, key: ClientKey) -> ConnectionIndex {
+    pub fn get_index(&self, host: HostIndex, key: ClientKey) -> ConnectionIndex {
         self.keys[host]
             .get(key)
             .copied()
@@ -280,7 +288,12 @@ impl Clients {
                 self.recorder.record_join_refusal(self.connections[index].handle, now.0, group)
             }
             (TAIL_MARKER_FRAME, []) => self.receive_tail_marker(now, index),
-            (frame_type, _) => panic!("d{host} delivered a frame of unknown type {frame_type}"),
+            (OUTCOME_FRAME, _) => {
+                let outcome = Outcome::decode(frame).expect("a valid outcome");
+                trace!(self.trace_level, Clients, now, "d{host} c{index} gets {outcome:?}");
+                self.connections[index].subscriber.outcome = Some(outcome);
+            }
+            _ => self.receive_subscription_event(now, index, frame),
         }
     }
 
@@ -307,6 +320,9 @@ impl Clients {
             self.safe_payloads.check_delivery(now, payload, &connection.active_hosts);
         }
         connection.last_sender_id = Some(sender.connection_id);
+        if !connection.has_tail_marker {
+            connection.subscriber.position = Some(position);
+        }
         self.replays.record_live_message(self.generations[host], message);
         self.recorder.record_delivery(connection.handle, now.0, send_index, message);
     }
@@ -322,6 +338,7 @@ impl Clients {
             "d{host} c{index} at {position} view {group} {cause} {:?}",
             list_names()
         );
+        connection.subscriber.position = Some(position);
         self.recorder.record_view(connection.handle, now.0, view);
         if group != DAEMON_GROUP {
             return;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_core::status::Event;
-use ordercast_core::{ClientKey, CopyBacklog, Output, Time};
+use ordercast_core::{ClientKey, CopyBacklog, Output, ReceiveSpace, Time};
 use ordercast_wire::event::NoticeReason;
 
 use crate::clients::Clients;
@@ -62,6 +62,19 @@ impl Output for HostOutput<'_> {
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]) {
         self.output_count += 1;
         self.clients.receive_frame(self.now, self.host, client, frame);
+    }
+
+    fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
+        self.clients.get_receive_space(self.now, self.host, client)
+    }
+
+    fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {
+        let subscriber = self.clients.get_subscriber_mut(self.host, client);
+        subscriber.max_held_bytes = subscriber.max_held_bytes.max(held_bytes);
+    }
+
+    fn complete_registration(&mut self, client: ClientKey) {
+        self.clients.get_subscriber_mut(self.host, client).is_registered = true;
     }
 
     fn has_client_backlog(&self) -> bool {

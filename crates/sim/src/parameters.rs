@@ -44,6 +44,8 @@ pub struct Parameters {
     pub allows_lease_violation: bool,
     /// Whether the hosts' CPU samples differ and change at random, in place of `Cluster::reference_times`.
     pub has_random_speeds: bool,
+    /// The further clients of each workload that resume and resend, or change their prefixes.
+    pub subscriber_count: usize,
     pub trace_level: TraceLevel,
 }
 
@@ -65,6 +67,7 @@ impl Parameters {
             allows_malformed_input: false,
             allows_lease_violation: false,
             has_random_speeds: false,
+            subscriber_count: 0,
             trace_level: TraceLevel::Off,
         }
     }

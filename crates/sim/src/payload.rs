@@ -85,6 +85,11 @@ impl SafePayloads {
         self.messages.push(SafeMessage { receptions, first_delivered_at: Time::NEVER, is_in_tail: false });
     }
 
+    /// Records that a client of `origin` sends `payload` again, which has no effect unless that is safe.
+    pub fn record_resend(&mut self, now: Time, origin: HostIndex, payload: &[u8]) {
+        find_markers(payload).for_each(|marker| self.record_reception(now, origin, marker));
+    }
+
     pub fn record_reception(&mut self, now: Time, host: HostIndex, marker: Marker) {
         // Other bytes can equal the magic bytes by chance, so the fields may be out of range.
         let Some(message) = self.messages.get_mut(marker.message_index as usize) else { return };

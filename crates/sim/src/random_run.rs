@@ -15,6 +15,7 @@ use crate::random_parameters::{draw_parameters, draw_replica_count, draw_tuning,
 use crate::reformation_faults::run_reformation_faults;
 use crate::replica_faults::run_replica_faults;
 use crate::slow_link_faults::run_slow_link_faults;
+use crate::subscribers::get_subscriber_count;
 use crate::{NetworkParameters, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
 
 /// Prints the command that replays a seed, if it is dropped during a panic.
@@ -49,6 +50,7 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     let mut parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
     parameters.tuning.replica_count = draw_replica_count(&mut Rng::with_seed(!seed), parameters.host_count);
     parameters.has_random_speeds = has_random_speeds(seed);
+    parameters.subscriber_count = get_subscriber_count(seed);
     let bulk_client_count = if has_bulk_clients { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);

@@ -36,14 +36,14 @@ impl Cluster {
     /// Returns the address of `index`, or that of no connection while a daemon would not have told its client the id.
     pub(crate) fn get_known_address(&self, index: ConnectionIndex) -> String {
         let connection = &self.clients.connections[index];
-        if !connection.is_open || self.can_bind_connections(connection.host) {
+        if !connection.is_open || (self.can_bind_connections(connection.host) && !connection.subscriber.is_new()) {
             return self.get_direct_address(index);
         }
         let name = &format!("@{}", get_host_name(connection.host));
         Member { connection_id: !connection.connection_id, is_suspended: false, name }.format_direct_address()
     }
 
-    fn call_node<T>(&mut self, host: HostIndex, call: impl FnOnce(&mut Clients, Time, &mut Node) -> T) -> T {
+    pub(crate) fn call_node<T>(&mut self, host: HostIndex, call: impl FnOnce(&mut Clients, Time, &mut Node) -> T) -> T {
         assert!(self.is_serving(host), "the test used a client of d{host}, which is paused, stopping or down");
         let process = self.hosts[host].process.as_mut().expect("it is serving");
         let (result, wake_time) =
@@ -52,7 +52,7 @@ impl Cluster {
         result
     }
 
-    fn get_connection_host(&self, connection: ConnectionIndex) -> HostIndex {
+    pub(crate) fn get_connection_host(&self, connection: ConnectionIndex) -> HostIndex {
         assert!(self.is_open(connection), "the test used the closed connection c{connection}");
         self.clients.connections[connection].host
     }

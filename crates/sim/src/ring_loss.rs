@@ -11,6 +11,7 @@ use ordercast_core::status::Event;
 
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset};
 use crate::random_run::ReplayHint;
+use crate::subscribers::get_subscriber_count;
 use crate::{
     Fault, FaultId, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, Simulation, TraceLevel, Trigger,
     WorkloadParameters, get_host_name,
@@ -31,7 +32,7 @@ impl Simulation {
 pub fn run_ring_loss(seed: u64, trace_level: TraceLevel) -> Report {
     let _hint = ReplayHint { seed, options: " --ring-loss" };
     let rng = &mut Rng::with_seed(seed);
-    let mut simulation = start_cluster(rng, seed % 2 == 1, trace_level);
+    let mut simulation = start_cluster(rng, seed, trace_level);
     let (start, removal_timeout) =
         (simulation.cluster.get_time(), simulation.cluster.parameters.settings.removal_timeout);
     let (lost_hosts, mut survivors) = draw_sides(rng, &simulation);
@@ -58,11 +59,12 @@ pub fn run_ring_loss(seed: u64, trace_level: TraceLevel) -> Report {
     simulation.finish_run()
 }
 
-fn start_cluster(rng: &mut Rng, has_followers: bool, trace_level: TraceLevel) -> Simulation {
+fn start_cluster(rng: &mut Rng, seed: u64, trace_level: TraceLevel) -> Simulation {
     let ring_size = draw_element(rng, &[3, 3, 5, 9]);
     let host_count = 2 * ring_size + rng.usize(1..=4);
-    let replica_count = if has_followers { rng.usize(ring_size + 1..=host_count) } else { ring_size };
+    let replica_count = if seed % 2 == 1 { rng.usize(ring_size + 1..=host_count) } else { ring_size };
     let mut parameters = Parameters { seed: rng.u64(..), trace_level, ..Parameters::new(host_count) };
+    parameters.subscriber_count = get_subscriber_count(seed);
     parameters.settings.ring_size = ring_size;
     parameters.settings.commit_copies = ring_size / 2 + 1;
     parameters.settings.removal_timeout = parameters.settings.suspicion_timeout * rng.u32(30..=50);

@@ -171,7 +171,13 @@ impl Simulation {
     /// Like [`Simulation::finish_run`], but the remaining faults persist and crashed daemons stay down.
     pub fn finish_without_healing(mut self) -> Report {
         trace!(self.cluster.parameters.trace_level, Events, self.cluster.now, "DRAIN");
-        self.workload = None;
+        if let Some(mut subscribers) = self.workload.take().and_then(|workload| workload.subscribers) {
+            let deadline = self.cluster.now + self.get_recovery_timeout();
+            while !subscribers.poll_connections(&mut self.cluster) {
+                assert!(self.cluster.now < deadline, "P10.4: a subscriber has no outcome\n{}", self.describe_daemons());
+                self.run_for(Duration::from_millis(5));
+            }
+        }
         self.drain_connections();
         self.cluster.check_divergences();
         self.cluster.clients.replays.check_messages();
@@ -210,6 +216,12 @@ impl Simulation {
             recovery_timeout_ns: 5 * parameters.settings.suspicion_timeout.as_nanos() as u64,
             retention_overflows: if has_low_retention { self.cluster.export_retention_overflows() } else { Vec::new() },
             ring_losses: self.ring_losses.clone(),
+            // The history yields its memory to the retained items.
+            history_duration_ns: if has_low_retention {
+                0
+            } else {
+                parameters.tuning.history_duration.as_nanos() as u64
+            },
             ..Scenario::new(parameters.host_count)
         }
     }

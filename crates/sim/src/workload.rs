@@ -9,6 +9,7 @@ use ordercast_wire::request::Service;
 
 use crate::bulk_clients::BulkClients;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_uniform, draw_subset};
+use crate::subscribers::Subscribers;
 use crate::{Cluster, ConnectionIndex, HostIndex};
 
 /// The first clients join every group and `$daemons`, so that the checks know the membership at each position.
@@ -67,6 +68,7 @@ pub(crate) struct Workload {
     /// By client, its latest connection.
     connections: Vec<Option<ConnectionIndex>>,
     bulk_clients: Option<BulkClients>,
+    pub subscribers: Option<Subscribers>,
     rng: Rng,
 }
 
@@ -79,9 +81,13 @@ impl Workload {
             connections: vec![None; parameters.client_count],
             bulk_clients: (parameters.bulk_client_count > 0)
                 .then(|| BulkClients::new(parameters.bulk_client_count, cluster.hosts.len(), cluster.rng.fork())),
+            subscribers: None,
             rng: cluster.rng.fork(),
             parameters,
         };
+        let (subscriber_count, groups) = (cluster.parameters.subscriber_count, workload.groups.clone());
+        workload.subscribers = (subscriber_count > 0)
+            .then(|| Subscribers::new(subscriber_count, cluster.hosts.len(), groups, cluster.rng.fork()));
         workload.connect_clients(cluster);
         workload
     }
@@ -103,6 +109,14 @@ impl Workload {
         if let Some(bulk_clients) = &mut self.bulk_clients {
             let probability = mean_interval.div_duration_f64(2 * cluster.parameters.settings.suspicion_timeout);
             bulk_clients.run_operation(cluster, &self.groups[0], probability);
+        }
+        if let Some(subscribers) = &mut self.subscribers {
+            subscribers.poll_connections(cluster);
+            if self.rng.u8(..4) == 0
+                && let Some(sender) = subscribers.run_operation(cluster)
+            {
+                return self.send_message(cluster, sender);
+            }
         }
         let client = self.rng.usize(..self.connections.len());
         let host = client % cluster.hosts.len();

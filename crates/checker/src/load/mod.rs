@@ -14,7 +14,7 @@ use crate::history::{
 };
 use crate::log::{Log, Record, ViewRecord, hash_name};
 use crate::violation::Findings;
-use crate::{ConnectionOptions, End, Summary, readers};
+use crate::{ConnectionOptions, End, MessageId, Summary, readers};
 
 const MAX_LOADER_COUNT: usize = 32;
 
@@ -70,6 +70,7 @@ pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut
     history.views = views.into_values().collect();
     history.views.sort_unstable_by_key(|view| (view.generation_id, view.position));
     build_indices(&mut history, findings);
+    resumption::check_early_deliveries(&history, findings);
     Ok(history)
 }
 
@@ -170,16 +171,12 @@ impl Loader {
         };
         match record {
             Record::Open(_) => {}
-            Record::Delivery { position, is_replayed, .. } => {
+            Record::Delivery { sender_id, send_index, position, is_replayed, .. } => {
                 connection.last_message_position = position;
                 if is_replayed && !connection.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_replaying()) {
                     self.report_frame(handle, ("P9.1", "a replayed message outside a replay, at position"), &position);
-                } else if !is_replayed && !connection.is_live() {
-                    self.report_frame(
-                        handle,
-                        ("P8.4", "a live message before the end of its replay, at position"),
-                        &position,
-                    );
+                } else if !is_replayed && !connection.is_live() && connection.own_views.is_empty() {
+                    connection.early_deliveries.push((MessageId { connection_id: sender_id, send_index }, position));
                 }
                 self.delivery_count += 1;
                 self.replayed_count += u64::from(is_replayed);

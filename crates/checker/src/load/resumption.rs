@@ -3,7 +3,25 @@
 use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest, Target};
 
 use super::Loader;
+use crate::history::History;
 use crate::subscriptions::Problem;
+use crate::violation::Findings;
+
+pub(super) fn check_early_deliveries(history: &History, findings: &mut Findings) {
+    for (info, connection) in history.infos.iter().zip(&history.connections) {
+        for &(id, position) in &connection.early_deliveries {
+            let is_direct = history.find_send(id).is_some_and(|(sender, send_index)| {
+                let keys = history.list_destination_keys(sender, &history.sends[sender][send_index]);
+                keys.contains(&connection.direct_address_key)
+            });
+            if !is_direct {
+                findings.add_violation("P8.4", &[info.connection_id], &[], || {
+                    format!("{info} received a live message before the end of its replay, at position {position}")
+                });
+            }
+        }
+    }
+}
 
 impl Loader {
     pub(super) fn add_subscription_request(&mut self, handle: usize, generation: u64, request: SubscriptionRequest) {
@@ -74,6 +92,9 @@ impl Loader {
                 .predecessor
                 .filter(|_| !connection.has_known_outcome && connection.unknown_outcome_ns.is_none());
             history.first_send_indices[handle] -= moved_sends.len() as u32;
+            if history.connections[previous].reported_generation != history.connections[handle].reported_generation {
+                moved_sends.iter_mut().for_each(|send| send.min_position = 0);
+            }
             for send in moved_sends.iter_mut().filter(|send| send.destination_count > 1) {
                 let keys = history.list_destination_keys(previous, send).to_vec();
                 send.destination = history.connections[handle].destination_keys.len() as u64;

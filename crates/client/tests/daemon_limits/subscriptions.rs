@@ -1,11 +1,20 @@
 //! The capability `subscriptions`, as a client that follows the protocol page sees it.
 
+use std::ops::Range;
+
 use ordercast::wire::cursor::Cursor;
 use ordercast::wire::handshake::capability;
 use ordercast::wire::subscription::{Prefix, Start, Target};
 
+use crate::raw_client::get_counter;
 use crate::session::*;
 use crate::support::*;
+
+fn list_failures(daemon: &TestDaemon) -> serde_json::Value {
+    let reply = ordercast::query_daemon(&daemon.socket_path, br#""metrics""#, TIMEOUT).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&reply).unwrap()["metrics"]["clients"]["resumption_failure_counts"]
+        .take()
+}
 
 #[test]
 fn subscriber_gets_each_message_of_its_targets_once_between_its_subscription_events() {
@@ -84,16 +93,21 @@ fn prefixes_beyond_the_limits_are_refused() {
 }
 
 #[test]
-fn foreign_cursor_is_reported_and_the_live_events_follow() {
-    let daemon = TestDaemon::start("");
-    let mut session = Session::connect(&daemon);
-    let cursor = Cursor { generation: !session.identity.generation, position: 1 };
-    session.subscribe_targets(Start::After(cursor), &[Target::Group("g"), Target::Prefix(build_prefix("p"))]);
-    session.send_message("g", "live");
-    assert_eq!(
-        session.read_events(4),
-        ["history_unavailable other_generation", "subscribed p", "join g", "message live"]
-    );
+fn unusable_cursor_is_reported_and_counted_and_the_live_events_follow() {
+    let daemon = TestDaemon::start("limits.history_ms = 0");
+    let (cursor @ Cursor { generation, position }, _sender) = fill_history(&daemon, 1, 1);
+    for (cursor, reason) in [
+        (Cursor { generation: !generation, position }, "other_generation"),
+        (Cursor { generation, position: u64::MAX }, "future_position"),
+        (cursor, "expired"),
+    ] {
+        let mut session = Session::connect(&daemon);
+        session.subscribe_targets(Start::After(cursor), &[Target::Group(reason), Target::Prefix(build_prefix("g"))]);
+        session.send_message("g", "live");
+        let (gap, view) = (format!("history_unavailable {reason}"), format!("join {reason}"));
+        assert_eq!(session.read_events(4), [&gap, "subscribed g", &view, "message live"]);
+    }
+    assert_eq!(list_failures(&daemon), serde_json::json!({"expired": 1, "future_position": 1, "other_generation": 1}));
 }
 
 #[test]
@@ -107,4 +121,74 @@ fn frame_without_its_capability_and_late_replay_are_violations() {
     assert_eq!(sessions[2].read_events(1), ["join g"]);
     sessions[2].subscribe_targets(Start::Oldest, &[]);
     sessions.iter_mut().for_each(|session| assert_eq!(session.read_events(1), ["Notice(ProtocolViolation)"]));
+}
+
+/// Returns a daemon's cursor before `message_count` messages of `payload_bytes` to `g`, and their sender.
+fn fill_history(daemon: &TestDaemon, message_count: usize, payload_bytes: usize) -> (Cursor, Session) {
+    let mut sender = Session::connect(daemon);
+    sender.subscribe_targets(Start::Now, &[Target::Group("other")]);
+    assert_eq!(sender.read_events(1), ["join other"]);
+    let cursor = Cursor { generation: sender.identity.generation, position: sender.position };
+    send_numbers(&mut sender, 0..message_count, payload_bytes);
+    (cursor, sender)
+}
+
+fn send_numbers(sender: &mut Session, numbers: Range<usize>, payload_bytes: usize) {
+    numbers.for_each(|number| sender.send_message("g", &format!("{number:<payload_bytes$}")));
+    sender.flush_requests();
+}
+
+#[test]
+fn replay_has_the_described_frames_and_precedes_the_later_requests() {
+    let daemon = TestDaemon::start("");
+    let (cursor, _sender) = fill_history(&daemon, 2, 1);
+    for start in [Start::After(cursor), Start::Oldest] {
+        let mut reader = Session::connect(&daemon);
+        reader.subscribe_targets(start, &[Target::Group("g"), Target::Prefix(build_prefix("p"))]);
+        reader.join_group("later");
+        let events = std::iter::repeat_with(|| reader.read_frame()).flatten();
+        let mut events = Vec::from_iter(events.take_while(|event| event != "join later"));
+        assert_eq!(events[..2], ["subscribed p", "progress replaying"]);
+        events.retain(|event| event != "progress replaying");
+        assert_eq!(events[1..], ["replayed 0", "replayed 1", "progress live", "join g"]);
+    }
+    assert_eq!(list_failures(&daemon), serde_json::json!({}));
+}
+
+#[test]
+fn replay_far_above_the_receive_limit_waits_for_its_reader_and_meets_the_live_events() {
+    let daemon = TestDaemon::start("");
+    let (cursor, mut sender) = fill_history(&daemon, 1000, 4000);
+    let mut reader = Session::read_welcome(write_hello(&daemon, CAPABILITIES, 256 << 10), CAPABILITIES);
+    reader.subscribe_targets(Start::After(cursor), &[Target::Prefix(build_prefix("g"))]);
+    let mut events = reader.read_events(2);
+    // The reader gains 90 messages in each step, and reads none while the sender waits.
+    for first_number in (1000..1100).step_by(10) {
+        send_numbers(&mut sender, first_number..first_number + 10, 4000);
+        assert!(daemon.list_clients().iter().all(|client| client["queued_bytes"].as_u64() < Some(256 << 10)));
+        events.extend(reader.read_events(100));
+    }
+    events.extend(reader.read_events(99));
+    reader.flush_requests();
+    send_numbers(&mut sender, 1100..1101, 1);
+    events.extend(reader.read_events(1));
+    assert_eq!([&events[0], &events[1], &events[1101]], ["subscribed g", "replayed 0", "message 1100"]);
+    assert!(events[1..].iter().map(|event| event.split_once(' ').unwrap().1.parse::<usize>().unwrap()).eq(0..1101));
+}
+
+#[test]
+fn reader_that_stalls_in_its_replay_is_disconnected_for_the_held_events_without_a_gap() {
+    let daemon = TestDaemon::start("");
+    let (cursor, mut sender) = fill_history(&daemon, 1000, 4000);
+    let mut reader = Session::read_welcome(write_hello(&daemon, CAPABILITIES, 256 << 10), CAPABILITIES);
+    reader.subscribe_targets(Start::After(cursor), &[Target::Group("g")]);
+    assert_eq!(reader.read_events(1), ["replayed 0"]);
+    reader.send_message("other", "joined");
+    assert_eq!(sender.read_events(1), ["message joined"]);
+    send_numbers(&mut sender, 1000..1100, 4000);
+    wait_until(|| get_counter(&daemon, "clients", "slow_reader_count") == 1);
+    let events = std::iter::repeat_with(|| reader.read_events(1)).flatten();
+    let events = Vec::from_iter(events.take_while(|event| event != "Notice(SlowReader)"));
+    assert!(events.len() < 999 && events.iter().zip(1..).all(|(event, number)| *event == format!("replayed {number}")));
+    wait_until(|| get_counter(&daemon, "clients", "receive_memory_bytes") < 64 << 10);
 }

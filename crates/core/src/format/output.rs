@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
+use ordercast_wire::subscription::HistoryGap;
 
 use crate::Time;
 use crate::format::metrics::{BackpressureReason, Stage};
@@ -20,6 +21,23 @@ pub enum CopyBacklog {
     High,
     /// The node must also stop delivering. The caller polls it again after it has copied some frames.
     Full,
+}
+
+/// The state of a client's queue of events, which sets the pace of its replay.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceiveSpace {
+    pub limit_bytes: usize,
+    /// Without those of [`Output::record_held_bytes`].
+    pub unread_bytes: usize,
+    /// Whether the events of all clients are near the caller's limit.
+    pub is_memory_short: bool,
+}
+
+/// Why a client that resumes can miss messages, or cannot repeat its unconfirmed sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResumptionFailure {
+    History(HistoryGap),
+    UnknownOutcome,
 }
 
 /// Receives the outputs of a [`Node`](crate::Node). No method may wait for a peer or a client.
@@ -60,6 +78,16 @@ pub trait Output {
     ///
     /// If the client is over its limit, discard this frame and all later ones, and call `Node::disconnect_client`.
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]);
+
+    /// Returns `None` if [`Output::deliver_frame`] discards the client's frames. The default suits a client that reads at once.
+    fn get_receive_space(&mut self, _client: ClientKey) -> Option<ReceiveSpace> {
+        Some(ReceiveSpace { limit_bytes: usize::MAX, unread_bytes: 0, is_memory_short: false })
+    }
+
+    /// Reports the size of the client's events that the node holds behind its replay. They count as unread.
+    fn record_held_bytes(&mut self, _client: ClientKey, _held_bytes: usize) {}
+
+    fn report_resumption_failure(&mut self, _client: ClientKey, _failure: ResumptionFailure) {}
 
     /// Called before each item. The default suits a caller that copies each frame in [`Output::deliver_frame`].
     fn get_copy_backlog(&self) -> CopyBacklog {

@@ -254,6 +254,7 @@ impl Connection {
             self.notice = Some(NoticeReason::SlowReader);
         }
         self.receive_queue.deferred.discard_frames();
+        self.receive_queue.held_bytes = 0;
         if let Some(reason) = self.notice.take() {
             let credit = self.get_credit();
             self.output.send_notice(&self.stream, credit, reason);
@@ -292,7 +293,7 @@ impl Connection {
     pub fn update_charge(&mut self, total: &mut ReceiveCharge) {
         let mut charge = self.output.get_charge();
         charge.kernel_bytes += self.extra_socket_bytes;
-        charge.heap_bytes += self.receive_queue.deferred.get_memory_bytes();
+        charge.heap_bytes += self.receive_queue.deferred.get_memory_bytes() + self.receive_queue.held_bytes;
         let previous = std::mem::replace(&mut self.receive_charge, charge);
         total.kernel_bytes = total.kernel_bytes + charge.kernel_bytes - previous.kernel_bytes;
         total.heap_bytes = total.heap_bytes + charge.heap_bytes - previous.heap_bytes;

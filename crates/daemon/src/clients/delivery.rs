@@ -125,6 +125,7 @@ impl Clients {
     pub(super) fn end_session(&mut self, key: ClientKey) {
         let connection = &mut self.connections[key];
         self.sessions.remove(&connection.name);
+        connection.receive_queue.held_bytes = 0;
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
         self.end_connection(key, NOTICE_TIMEOUT);

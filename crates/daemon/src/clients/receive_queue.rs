@@ -31,6 +31,8 @@ pub struct ReceiveQueue {
     delivered_bytes: u64,
     view_credit: ViewCredit,
     pub deferred: DeferredFrames,
+    /// The events that the node holds behind a replay.
+    pub held_bytes: usize,
     /// While the daemon prefers shared frames, a shared-memory queue with this many unread bytes is blocked.
     sharing_limit_bytes: usize,
     /// The delay of the next copy to a blocked shared-memory queue.
@@ -46,6 +48,7 @@ impl ReceiveQueue {
             delivered_bytes: 0,
             view_credit: ViewCredit::default(),
             deferred: DeferredFrames::default(),
+            held_bytes: 0,
             sharing_limit_bytes: SHARING_UNREAD_BYTES,
             retry_interval: MIN_RETRY_INTERVAL,
             lag: ReaderLag::new(clock),
@@ -76,14 +79,15 @@ impl ReceiveQueue {
     /// Applies the rule for slow readers to the events here and in `output`.
     pub fn check_lag(&mut self, output: &mut Output, clock: DeliveryClock) -> Result<(), SlowReader> {
         let output_bytes = output.get_queued_bytes();
-        let unread_bytes = output_bytes + self.deferred.get_byte_count();
+        let unread_bytes = output_bytes + self.deferred.get_byte_count() + self.held_bytes;
         let has_unread_queue = matches!(output, Output::Queue(_)) && output_bytes > 0;
         let backlog = Backlog {
-            delivered_bytes: self.delivered_bytes,
+            delivered_bytes: self.delivered_bytes + self.held_bytes as u64,
             unread_bytes: unread_bytes as u64,
             credit: self.view_credit,
             // One event may exceed the limit.
-            is_over_limit: unread_bytes > self.limit_bytes && self.deferred.get_frame_count() > 1,
+            is_over_limit: unread_bytes > self.limit_bytes
+                && (self.deferred.get_frame_count() > 1 || self.held_bytes > 0),
             awaits_reader: has_unread_queue || self.deferred.is_blocked(),
         };
         self.lag = check_reader_lag(self.lag, clock, backlog)?;

@@ -57,6 +57,9 @@ pub struct ClientCounters {
     /// Connections that ended because of the daemon's state, by their notice's reason.
     #[serde(default)]
     pub disconnect_counts: BTreeMap<String, u64>,
+    /// HISTORY_UNAVAILABLE frames by their reason, and empty OUTCOME frames as `unknown_outcome`.
+    #[serde(default)]
+    pub resumption_failure_counts: BTreeMap<String, u64>,
 }
 
 impl Clients {

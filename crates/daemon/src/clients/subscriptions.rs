@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 
 use ordercast_core::status::State;
-use ordercast_core::{ClientKey, ConnectError, Node, Time};
+use ordercast_core::{ClientKey, ConnectError, Node, ReceiveSpace, ResumptionFailure, Time};
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::frame::split_frame;
 use ordercast_wire::handshake::RejectReason;
@@ -87,6 +87,36 @@ impl Clients {
         if self.end_registration(key) {
             node.disconnect_client(key, ViewCause::Disconnect);
         }
+    }
+
+    /// Implements `Output::get_receive_space`.
+    pub fn get_receive_space(&mut self, key: ClientKey) -> Option<ReceiveSpace> {
+        let is_memory_short = self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 4;
+        let connection = &mut self.connections[key];
+        let (limit_bytes, unread_bytes) = (connection.receive_queue.get_limit_bytes(), connection.get_queued_bytes());
+        (!connection.output.is_closed()).then_some(ReceiveSpace { limit_bytes, unread_bytes, is_memory_short })
+    }
+
+    /// Implements `Output::record_held_bytes`.
+    pub fn record_held_bytes(&mut self, key: ClientKey, held_bytes: usize) {
+        let connection = &mut self.connections[key];
+        let held_bytes = if connection.output.is_closed() { 0 } else { held_bytes };
+        let has_grown = std::mem::replace(&mut connection.receive_queue.held_bytes, held_bytes) < held_bytes;
+        connection.update_charge(&mut self.receive_charge);
+        if has_grown {
+            self.check_slow_reader(key);
+            self.check_receive_budget();
+        }
+    }
+
+    /// Implements `Output::report_resumption_failure`.
+    pub fn report_resumption_failure(&mut self, key: ClientKey, failure: ResumptionFailure) {
+        let reason = match failure {
+            ResumptionFailure::History(gap) => gap.to_string(),
+            ResumptionFailure::UnknownOutcome => "unknown_outcome".to_owned(),
+        };
+        tracing::warn!(client = ?self.connections[key].name, %reason, "a client's resumption failed");
+        *self.counters.resumption_failure_counts.entry(reason).or_default() += 1;
     }
 
     /// Handles a frame for which [`AccessState::accepts_resumption_frame`] holds, and returns its cost.

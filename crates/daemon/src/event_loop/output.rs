@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::metrics::{BackpressureReason, Stage};
 use ordercast_core::status::Event;
-use ordercast_core::{ClientKey, CopyBacklog, Output, Time};
+use ordercast_core::{ClientKey, CopyBacklog, Output, ReceiveSpace, ResumptionFailure, Time};
 use ordercast_wire::event::NoticeReason;
 
 use super::token_file::TokenFile;
@@ -79,6 +79,18 @@ impl Output for NodeOutput<'_> {
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
         self.history.confirmation_count += 1;
         self.clients.confirm_request(client, cost_bytes);
+    }
+
+    fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
+        self.clients.get_receive_space(client)
+    }
+
+    fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {
+        self.clients.record_held_bytes(client, held_bytes);
+    }
+
+    fn report_resumption_failure(&mut self, client: ClientKey, failure: ResumptionFailure) {
+        self.clients.report_resumption_failure(client, failure);
     }
 
     fn complete_registration(&mut self, client: ClientKey) {

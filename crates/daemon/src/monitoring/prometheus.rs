@@ -154,9 +154,11 @@ fn encode_reason_counters(encoder: &mut DescriptorEncoder<'_>, Metrics { clients
         ("daemon_stopped", 0), ("daemon_removed", 0), ("no_quorum", 0),
     ];
     let removals = ["graceful_stop", "restart", "removal_timeout", "retention_limit", "diverged", "upstream_diverged", "payload_lost"];
+    let failures = ["expired", "lost", "other_generation", "future_position", "unknown_outcome"];
     for (name, mut totals, counts, help) in [
         ("client_disconnects", BTreeMap::from(disconnects), &clients.disconnect_counts, "Clients that this daemon has disconnected."),
         ("removals", removals.map(|reason| (reason, 0)).into(), removal_counts, "Removals of any daemon from the cluster."),
+        ("failed_resumptions", failures.map(|reason| (reason, 0)).into(), &clients.resumption_failure_counts, "Replays that were incomplete, and outcomes that were unknown."),
     ] {
         counts.iter().for_each(|(reason, count)| *totals.entry(reason).or_default() += count);
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;

@@ -20,6 +20,7 @@ use crate::host_speeds::has_random_speeds;
 use crate::random::{draw_chance, draw_element, draw_log_duration, draw_subset, draw_weighted};
 use crate::random_faults::FaultSchedule;
 use crate::random_run::ReplayHint;
+use crate::subscribers::get_subscriber_count;
 use crate::{HostIndex, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
 
 #[derive(Clone, Copy)]
@@ -78,6 +79,7 @@ impl Operator {
         let mut rng = Rng::with_seed(seed);
         let mut parameters =
             Parameters { trace_level, has_random_speeds: has_random_speeds(seed), ..draw_parameters(&mut rng) };
+        parameters.subscriber_count = get_subscriber_count(seed);
         if has_eligible_non_voters {
             parameters.host_count += rng.usize(1..=8);
             parameters.tuning.is_replica_eligible = true;

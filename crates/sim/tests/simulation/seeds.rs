@@ -1,7 +1,10 @@
 //! Random runs with fixed seeds.
 
 use ordercast_core::status::{DemotionReason, Event};
-use ordercast_sim::{FIRST_SEED_WITH_SPEEDS, Report, TraceLevel, run_operations, run_seed, run_seed_with_bulk_clients};
+use ordercast_sim::{
+    FIRST_SEED_WITH_SPEEDS, FIRST_SEED_WITH_SUBSCRIBERS, Report, TraceLevel, run_operations, run_ring_loss, run_seed,
+    run_seed_with_bulk_clients,
+};
 use rayon::prelude::*;
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
@@ -32,6 +35,14 @@ fn quick_set_with_exchanges_of_roles_passes() {
 #[test]
 fn quick_set_of_operations_passes() {
     run_in_parallel(run_operations, 0..100);
+}
+
+#[test]
+fn quick_set_with_subscribers_passes() {
+    let build_seeds = |seed_count| FIRST_SEED_WITH_SUBSCRIBERS..FIRST_SEED_WITH_SUBSCRIBERS + seed_count;
+    run_seeds(build_seeds(20));
+    run_in_parallel(run_ring_loss, build_seeds(4));
+    run_in_parallel(run_operations, build_seeds(4));
 }
 
 fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {

@@ -5,10 +5,11 @@ mod replay;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ordercast_wire::subscription::SubscriptionEvent;
+use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent};
 
 use crate::clients::delivery::Delivery;
 use crate::clients::submission::Clients;
+use crate::history::{ReplayOutput, ReplayPage, Replays};
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
 pub(crate) use replay::Replay;
@@ -36,6 +37,8 @@ pub(crate) struct Subscribers {
     /// The position of the last periodic PROGRESS, until the query before the next one is due.
     progress_position: Option<u64>,
     replays: BTreeMap<ClientKey, Replay>,
+    /// The clients that have ended during their replays, since the last poll.
+    ended_replays: Vec<ClientKey>,
     replay_poll_at: Time,
 }
 
@@ -53,7 +56,7 @@ impl Subscribers {
 
     pub fn remove_subscriber(&mut self, client: ClientKey) {
         self.positions.remove(&client);
-        self.replays.remove(&client);
+        self.ended_replays.extend(self.replays.remove(&client).map(|_| client));
     }
 
     pub fn is_replaying(&self, client: ClientKey) -> bool {
@@ -121,19 +124,44 @@ impl Subscribers {
     }
 }
 
+impl ReplayOutput for Subscribers {
+    fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage) -> usize {
+        self.replay_poll_at = Time(0);
+        self.replays.get_mut(&client).map_or(0, |replay| replay.deliver_page(output, page))
+    }
+
+    fn fail_replay(&mut self, output: &mut dyn Output, client: ClientKey, reason: HistoryGap) {
+        self.replay_poll_at = Time(0);
+        self.replays.entry(client).and_modify(|replay| replay.report_gap(output, reason));
+    }
+}
+
 impl Clients {
-    /// Sends the PROGRESS frames that are due, and advances the replays.
+    /// Advances the replays, and sends the PROGRESS frames that are due.
     #[inline]
-    pub fn poll_subscribers(&mut self, context: &mut Context, delivery: &Delivery, generation: u64) {
+    pub fn poll_subscribers(
+        &mut self,
+        context: &mut Context,
+        delivery: &Delivery,
+        history: &mut Replays,
+        generation: u64,
+    ) {
+        if delivery.has_failed {
+            self.subscribers.replays.keys().for_each(|&client| history.cancel_replay(client));
+        }
+        self.subscribers.ended_replays.drain(..).for_each(|client| history.cancel_replay(client));
         let Some(position) = delivery.find_complete_position().filter(|_| !self.subscribers.positions.is_empty())
         else {
             return;
         };
         let mut subscribers = std::mem::take(&mut self.subscribers);
-        if !subscribers.replays.is_empty()
-            && context.check_interval(&mut subscribers.replay_poll_at, REPLAY_POLL_INTERVAL)
-        {
-            subscribers.replays.retain(|_, replay| replay.poll_replay(context, self, generation));
+        if !subscribers.replays.is_empty() {
+            history.deliver_pages(context, &mut subscribers);
+            if context.check_interval(&mut subscribers.replay_poll_at, REPLAY_POLL_INTERVAL) {
+                subscribers
+                    .replays
+                    .retain(|_, replay| replay.poll_replay(context, (self, history), (generation, position)));
+            }
         }
         subscribers.poll_progress(context, self, position);
         self.subscribers = subscribers;

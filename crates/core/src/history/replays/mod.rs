@@ -186,6 +186,7 @@ impl Replays {
 
     #[inline]
     pub(super) fn poll_rounds(&mut self, context: &mut Context, environment: &Environment, outbox: &mut Outbox) {
+        self.has_results &= !self.replays.is_empty();
         if self.round.is_none() && !self.has_results && context.check_deadline(self.round_at) {
             self.start_round(context, environment, outbox);
         }

@@ -19,3 +19,4 @@ mod retention;
 mod setup;
 mod shortcuts;
 mod snapshots;
+mod subscriptions;

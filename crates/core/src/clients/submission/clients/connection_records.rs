@@ -13,7 +13,7 @@ use crate::clients::subscribers::Replay;
 use crate::format::connection_record::{ConnectionRecord, MAX_TARGETS_PER_RECORD, RequestCounts};
 use crate::format::datagram::append_encoded;
 use crate::format::record::RecordType;
-use crate::{ClientKey, Config, Output};
+use crate::{ClientKey, Config, Output, ResumptionFailure};
 
 /// A violation of the client protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +42,9 @@ impl OutcomeState {
         if cost_bytes > 0 {
             output.confirm_request(client, cost_bytes as usize);
         } else if let Self::Withheld(outcome) = std::mem::take(self) {
+            if outcome == Outcome::Unknown {
+                output.report_resumption_failure(client, ResumptionFailure::UnknownOutcome);
+            }
             let mut frame = Vec::new();
             outcome.write(&mut frame);
             output.deliver_frame(client, &frame);
@@ -126,10 +129,11 @@ impl Clients {
     }
 
     /// Causes an item for this daemon, whose position exceeds that of every event that any client has received so far.
-    pub fn query_position(&mut self, client: ClientKey) {
-        if let Some(connection_id) = self.find_connection_id(client).filter(|_| !self.is_stopping) {
-            self.submit_query(connection_id, &ConnectionRecord::QueryPosition);
-        }
+    /// During a stop it has no effect, and returns false.
+    pub fn query_position(&mut self, client: ClientKey) -> bool {
+        let Some(connection_id) = self.find_connection_id(client).filter(|_| !self.is_stopping) else { return false };
+        self.submit_query(connection_id, &ConnectionRecord::QueryPosition);
+        true
     }
 
     /// Whether a record of the connection is submitted and has no position yet.
@@ -210,6 +214,12 @@ impl Clients {
             self.queue_record(connection_id, header, &record);
         }
         Ok(refusals)
+    }
+
+    /// Whether requests of the client wait behind its deferred SUBSCRIBE.
+    pub fn has_requests_behind_join(&self, client: ClientKey) -> bool {
+        let connection = self.find_connection_id(client).map(|id| &self.connections[&id]);
+        connection.and_then(|each| each.held.back()).is_some_and(|(header, _)| !header.awaits_replay)
     }
 
     /// Submits the SUBSCRIBE that has waited for its replay, if there is one, and the requests behind it.

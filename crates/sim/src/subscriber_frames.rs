@@ -1,0 +1,223 @@
+//! The frames of the capabilities `subscriptions` and `resending`, on the client side of a connection.
+
+use std::time::Duration;
+
+use ordercast_core::{ClientKey, Node, ReceiveSpace, Time};
+use ordercast_wire::cursor::Cursor;
+use ordercast_wire::predecessor::{Outcome, Predecessor};
+use ordercast_wire::request::{Content, Request};
+use ordercast_wire::session::get_frame_cost_bytes;
+use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent, SubscriptionRequest};
+
+use crate::clients::Clients;
+use crate::payload::read_send_index;
+use crate::trace::trace;
+use crate::{Cluster, ConnectionIndex, HostIndex};
+
+/// A request that a successor may have to repeat.
+#[derive(Clone)]
+pub(crate) enum KeptRequest {
+    /// The encoded content.
+    Send(Vec<u8>),
+    /// A send that the access rules deny.
+    DeniedSend,
+    Subscription,
+}
+
+pub(crate) struct SubscriberState {
+    /// That of the last event or PROGRESS before any tail marker.
+    pub position: Option<u64>,
+    is_live: bool,
+    gap: Option<HistoryGap>,
+    pub is_registered: bool,
+    pub outcome: Option<Outcome>,
+    /// Every request so far, if the connection has the capability `resending`.
+    pub requests: Option<Vec<KeptRequest>>,
+    pub receive_limit_bytes: usize,
+    /// The rate at which the client reads replayed messages. It reads other events at once.
+    pub replay_bytes_per_second: u64,
+    /// When it has read the replayed messages so far.
+    pub read_at: Time,
+    /// The highest value of `Output::record_held_bytes`.
+    pub max_held_bytes: usize,
+}
+
+impl Default for SubscriberState {
+    fn default() -> Self {
+        Self {
+            position: None,
+            is_live: false,
+            gap: None,
+            is_registered: false,
+            outcome: None,
+            requests: None,
+            receive_limit_bytes: 8 << 20,
+            replay_bytes_per_second: 1 << 30,
+            read_at: Time(0),
+            max_held_bytes: 0,
+        }
+    }
+}
+
+impl SubscriberState {
+    /// Whether a connection with the capability `resending` has made no request, so that no client can know its id.
+    pub fn is_new(&self) -> bool {
+        self.requests.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn keep_request(&mut self, build_request: impl FnOnce() -> KeptRequest) {
+        if let Some(requests) = &mut self.requests {
+            requests.push(build_request());
+        }
+    }
+}
+
+impl Cluster {
+    /// Gives a new connection the capability `resending`. It makes no request until [`Self::is_registered`].
+    pub fn register_connection(&mut self, index: ConnectionIndex, uid: u32) {
+        self.call_node(self.get_connection_host(index), |clients, _, node| {
+            clients.connections[index].subscriber.requests = Some(Vec::new());
+            node.register_client(clients.connections[index].key, uid);
+        });
+    }
+
+    pub fn is_registered(&self, index: ConnectionIndex) -> bool {
+        self.clients.connections[index].subscriber.is_registered
+    }
+
+    pub fn query_outcome(&mut self, index: ConnectionIndex, previous_index: ConnectionIndex) {
+        let previous = &self.clients.connections[previous_index];
+        let predecessor = Predecessor { generation: previous.generation, connection_id: previous.connection_id };
+        self.call_node(self.get_connection_host(index), |clients, _, node| {
+            node.query_outcome(clients.connections[index].key, predecessor).expect("no query is pending")
+        });
+    }
+
+    pub fn get_outcome(&self, index: ConnectionIndex) -> Option<Outcome> {
+        self.clients.connections[index].subscriber.outcome
+    }
+
+    pub fn request_subscription(&mut self, index: ConnectionIndex, request: &SubscriptionRequest) {
+        let host = self.get_connection_host(index);
+        self.call_node(host, |clients, now, node| clients.request_subscription(now, index, node, request));
+    }
+
+    pub(crate) fn repeat_request(&mut self, index: ConnectionIndex, request: KeptRequest) {
+        let host = self.get_connection_host(index);
+        self.call_node(host, |clients, now, node| clients.repeat_request(now, index, node, request));
+    }
+
+    pub fn set_replay_pace(&mut self, index: ConnectionIndex, receive_limit_bytes: usize, bytes_per_second: u64) {
+        let subscriber = &mut self.clients.connections[index].subscriber;
+        (subscriber.receive_limit_bytes, subscriber.replay_bytes_per_second) = (receive_limit_bytes, bytes_per_second);
+    }
+
+    /// Returns that of the connection's last event or PROGRESS.
+    pub fn get_cursor(&self, index: ConnectionIndex) -> Option<Cursor> {
+        let connection = &self.clients.connections[index];
+        Some(Cursor { generation: connection.generation, position: connection.subscriber.position? })
+    }
+
+    /// Returns the most bytes of live events that have waited behind the connection's replay.
+    pub fn get_max_held_bytes(&self, index: ConnectionIndex) -> usize {
+        self.clients.connections[index].subscriber.max_held_bytes
+    }
+
+    /// Returns `None` until the connection has had a PROGRESS outside a replay, and then the reason of any gap.
+    pub fn get_replay_end(&self, index: ConnectionIndex) -> Option<Result<(), HistoryGap>> {
+        let subscriber = &self.clients.connections[index].subscriber;
+        subscriber.is_live.then_some(subscriber.gap.map_or(Ok(()), Err))
+    }
+}
+
+impl Clients {
+    fn request_subscription(
+        &mut self,
+        now: Time,
+        index: ConnectionIndex,
+        node: &mut Node,
+        request: &SubscriptionRequest,
+    ) {
+        let (connection, mut frame) = (&mut self.connections[index], Vec::new());
+        trace!(self.trace_level, Clients, now, "d{} c{index} requests {request:?}", connection.host);
+        request.write(&mut frame);
+        let cost_bytes = get_frame_cost_bytes(frame.len());
+        self.recorder.record_subscription_request(connection.handle, now.0, connection.generation, request);
+        connection.unconfirmed.push_back((cost_bytes, now));
+        connection.subscriber.keep_request(|| KeptRequest::Subscription);
+        match request {
+            SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(connection.key, *prefix, cost_bytes),
+            SubscriptionRequest::Subscribe { start, targets } => {
+                let refusals = node.subscribe_targets(connection.key, *start, targets, cost_bytes);
+                for (group, _) in refusals.expect("the start is valid") {
+                    self.recorder.record_join_refusal(connection.handle, now.0, group);
+                }
+            }
+        }
+    }
+
+    /// Submits a predecessor's request, or a new denied send.
+    fn repeat_request(&mut self, now: Time, index: ConnectionIndex, node: &mut Node, request: KeptRequest) {
+        let connection = &mut self.connections[index];
+        let cost_bytes = match &request {
+            KeptRequest::Send(encoded) => {
+                let content = Content::decode(encoded).expect("the content is within the limits");
+                let send_index = read_send_index(content.payload);
+                trace!(self.trace_level, Clients, now, "d{} c{index} sends #{send_index} again", connection.host);
+                self.safe_payloads.record_resend(now, connection.host, content.payload);
+                self.recorder.record_resend(connection.handle, now.0, send_index);
+                node.submit_request(connection.key, Request::Send(content)).expect("only a join can fail");
+                Request::Send(content).get_cost_bytes()
+            }
+            KeptRequest::DeniedSend => {
+                let cost_bytes = Request::Join("denied").get_cost_bytes();
+                node.submit_refusal(connection.key, cost_bytes, true);
+                cost_bytes
+            }
+            KeptRequest::Subscription => return,
+        };
+        connection.unconfirmed.push_back((cost_bytes, now));
+        connection.subscriber.keep_request(|| request);
+    }
+
+    pub fn get_subscriber_mut(&mut self, host: HostIndex, key: ClientKey) -> &mut SubscriberState {
+        let index = self.get_index(host, key);
+        &mut self.connections[index].subscriber
+    }
+
+    pub fn get_receive_space(&self, now: Time, host: HostIndex, key: ClientKey) -> Option<ReceiveSpace> {
+        let index = self.get_index(host, key);
+        let subscriber = &self.connections[index].subscriber;
+        let unread_bytes =
+            ((subscriber.read_at - now).as_secs_f64() * subscriber.replay_bytes_per_second as f64) as usize;
+        let space = ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, is_memory_short: false };
+        Some(space).filter(|_| !self.overflowed.contains(&index))
+    }
+
+    pub fn receive_subscription_event(&mut self, now: Time, index: ConnectionIndex, frame: &[u8]) {
+        let event = SubscriptionEvent::decode(frame).expect("a valid frame of a known type");
+        let connection = &mut self.connections[index];
+        let (host, subscriber) = (connection.host, &mut connection.subscriber);
+        if let SubscriptionEvent::Replayed(message) = &event {
+            let (position, send_index) = (message.position, read_send_index(message.content.payload));
+            trace!(
+                self.trace_level,
+                Clients, now, "d{host} c{index} at {position} replays {}#{send_index}", message.sender.name
+            );
+            let read_time = frame.len() as f64 / subscriber.replay_bytes_per_second as f64;
+            subscriber.read_at = subscriber.read_at.max(now) + Duration::from_secs_f64(read_time);
+            subscriber.position = Some(position);
+            return self.recorder.record_replayed_delivery(connection.handle, now.0, send_index, message);
+        }
+        trace!(self.trace_level, Clients, now, "d{host} c{index} gets {event:?}");
+        match event {
+            SubscriptionEvent::Subscription { position, .. } => subscriber.position = Some(position),
+            SubscriptionEvent::Progress { position, is_replaying } => {
+                (subscriber.position, subscriber.is_live) = (Some(position), !is_replaying)
+            }
+            SubscriptionEvent::HistoryUnavailable(reason) => subscriber.gap = Some(reason),
+            _ => {}
+        }
+        self.recorder.record_subscription_event(connection.handle, now.0, &event);
+    }
+}
