@@ -52,6 +52,13 @@ groups:
           summary: The daemon at {{ $labels.instance }} disconnected clients for {{ $labels.reason }}. Its log names them.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastclientsdisconnected
 
+      - alert: OrdercastResumptionFailed
+        expr: increase(ordercast_failed_resumptions_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A client of {{ $labels.instance }} could not resume, for {{ $labels.reason }}. The daemon's log names it.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastresumptionfailed
+
       - alert: OrdercastRequestsDiscarded
         expr: increase(ordercast_discarded_requests_total[10m]) > 0
         labels: { severity: warning }

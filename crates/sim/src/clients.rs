@@ -246,7 +246,9 @@ impl Clients {
     pub fn receive_notice(&mut self, now: Time, host: HostIndex, key: ClientKey, reason: NoticeReason) {
         let index = self.get_index(host, key);
         let reason = if self.overflowed.contains(&index) { NoticeReason::SlowReader } else { reason };
-        self.end_connection(now, index, End::Notice(reason));
+        // A daemon repeats the handshake of a connection that it could not register, so no client sees this notice.
+        let end = if self.connections[index].subscriber.is_new() { End::Closed } else { End::Notice(reason) };
+        self.end_connection(now, index, end);
     }
 
     pub fn record_request_position(&mut self, now: Time, host: HostIndex, key: ClientKey, is_safe: bool) {

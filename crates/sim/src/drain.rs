@@ -10,7 +10,10 @@ impl Simulation {
     /// Requires that every daemon orders a request, and that every open connection receives a final message.
     pub(crate) fn drain_connections(&mut self) {
         let timeout = self.get_recovery_timeout();
-        self.cluster.clients.connections.iter_mut().for_each(|connection| connection.is_at_limit = false);
+        for connection in &mut self.cluster.clients.connections {
+            connection.is_at_limit = false;
+            connection.subscriber.remove_limits();
+        }
         // Daemons take some time to notice that the last fault has ended their generation.
         let sender = self.order_probes("probe").or_else(|| self.order_probes("second-probe"));
         let sender = sender.expect("P10.4: clients were disconnected twice after the cluster had formed");

@@ -9,7 +9,7 @@ use ordercast_core::Time;
 
 use crate::trace::trace;
 use crate::workload::Workload;
-use crate::{Cluster, ConnectionIndex, HostIndex, Parameters, ReportedEvent, Trigger, WorkloadParameters};
+use crate::{Cluster, ConnectionIndex, Fault, HostIndex, Parameters, ReportedEvent, Trigger, WorkloadParameters};
 
 /// The time that a cluster has to recover after the last fault, beyond three times its `removal_timeout` (P10.4).
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -208,6 +208,10 @@ impl Simulation {
         let parameters = &self.cluster.parameters;
         // No workload fills the default limit within `removal_timeout`.
         let has_low_retention = parameters.tuning.retention_bytes < ordercast_core::Tuning::default().retention_bytes;
+        // The history yields its memory to the retained items, and has only `commit_copies` copies.
+        let failures = self.cluster.faults.iter().filter(|record| !matches!(record.fault, Fault::Stop(_)));
+        let is_history_kept = !has_low_retention
+            && failures.map(|record| record.hosts.len()).sum::<usize>() < parameters.settings.commit_copies;
         Scenario {
             // Any minority of leaves is tolerated. Too many failed ring members are exported as a fault of all hosts.
             tolerated_failure_count: (parameters.configured_host_count - 1) / 2,
@@ -216,12 +220,7 @@ impl Simulation {
             recovery_timeout_ns: 5 * parameters.settings.suspicion_timeout.as_nanos() as u64,
             retention_overflows: if has_low_retention { self.cluster.export_retention_overflows() } else { Vec::new() },
             ring_losses: self.ring_losses.clone(),
-            // The history yields its memory to the retained items.
-            history_duration_ns: if has_low_retention {
-                0
-            } else {
-                parameters.tuning.history_duration.as_nanos() as u64
-            },
+            history_duration_ns: if is_history_kept { parameters.tuning.history_duration.as_nanos() as u64 } else { 0 },
             ..Scenario::new(parameters.host_count)
         }
     }

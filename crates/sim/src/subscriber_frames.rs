@@ -65,6 +65,13 @@ impl SubscriberState {
         self.requests.as_ref().is_some_and(Vec::is_empty)
     }
 
+    /// Lets the client read the rest of its replay at once.
+    pub fn remove_limits(&mut self) {
+        let Self { receive_limit_bytes, replay_bytes_per_second, read_at, .. } = Self::default();
+        (self.receive_limit_bytes, self.replay_bytes_per_second, self.read_at) =
+            (receive_limit_bytes, replay_bytes_per_second, read_at);
+    }
+
     pub fn keep_request(&mut self, build_request: impl FnOnce() -> KeptRequest) {
         if let Some(requests) = &mut self.requests {
             requests.push(build_request());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_core::Time;
+use ordercast_core::status::State;
 use ordercast_wire::cursor::Cursor;
 use ordercast_wire::predecessor::Outcome;
 use ordercast_wire::request::Content;
@@ -169,6 +170,7 @@ impl Subscriber {
         }
         if cluster.is_serving(self.host)
             && cluster.can_bind_connections(self.host)
+            && (self.is_resuming || cluster.get_node(self.host).is_some_and(|node| node.get_state() == State::Active))
             && let Ok(index) =
                 cluster.connect_with_options(self.host, &self.name, self.is_resuming || rng.bool(), false)
         {

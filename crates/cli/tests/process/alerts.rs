@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
-use ordercast::{ConnectOptions, Connection, Service};
+use ordercast::{ConnectOptions, Connection, Cursor, Service, Start, Target};
 use serde_json::Value;
 
 use crate::support::{Prometheus, RULES, TIMEOUT, TestCluster, assert_contains, wait_until};
@@ -74,6 +74,18 @@ fn healthy_cluster_fires_no_alert_and_each_fault_fires_one() {
             sender.send_blocking(Service::Agreed, &["reader"], &[0; 1 << 18], Some(TIMEOUT)).unwrap();
             cluster.query_metrics(1).clients.slow_reader_count > 0
         });
+    });
+
+    let mut resumer = ConnectOptions::new().name("resumer").connect(cluster.get_socket_path(1)).unwrap();
+    prometheus.expect_alerts(&["ResumptionFailed"], || {
+        resumer
+            .subscribe(Start::After(Cursor { generation: 1, position: 1 }), &[Target::Group("resumer".into())])
+            .unwrap();
+    });
+    wait_until("the client's name in the log", || {
+        let is_complete =
+            |line: &str| ["resumption failed", "resumer", "other_generation"].iter().all(|part| line.contains(part));
+        cluster.read_log(1).lines().any(is_complete)
     });
 
     let _clients = ["first", "second"].map(|name| connect_member(&cluster, 4, name));

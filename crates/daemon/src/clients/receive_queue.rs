@@ -23,6 +23,10 @@ fn is_state_view(frame: &[u8]) -> bool {
     View::decode(body).is_ok_and(|view| matches!(view.cause, Suspended | Resumed | DaemonStopped | DaemonFailed))
 }
 
+fn is_own_join_view(frame: &[u8]) -> bool {
+    matches!(split_frame(frame), Ok((VIEW_FRAME, body)) if View::decode(body).is_ok_and(|view| !view.snapshot.0.is_empty()))
+}
+
 /// The fields that a delivery uses come first, so that they share cache lines.
 #[repr(C)]
 pub struct ReceiveQueue {
@@ -30,6 +34,8 @@ pub struct ReceiveQueue {
     delivered_count: u64,
     delivered_bytes: u64,
     view_credit: ViewCredit,
+    /// The join views that one SUBSCRIBE can still cause. The reader cannot pace them, so they count as state views.
+    pub subscribed_group_count: u32,
     pub deferred: DeferredFrames,
     /// The events that the node holds behind a replay.
     pub held_bytes: usize,
@@ -47,6 +53,7 @@ impl ReceiveQueue {
             delivered_count: 0,
             delivered_bytes: 0,
             view_credit: ViewCredit::default(),
+            subscribed_group_count: 0,
             deferred: DeferredFrames::default(),
             held_bytes: 0,
             sharing_limit_bytes: SHARING_UNREAD_BYTES,
@@ -73,7 +80,9 @@ impl ReceiveQueue {
     pub fn record_delivery(&mut self, frame: &[u8]) {
         self.delivered_count += 1;
         self.delivered_bytes += frame.len() as u64;
-        self.view_credit.record_event(frame.len() as u64, is_state_view(frame));
+        let is_subscribed_view = self.subscribed_group_count > 0 && is_own_join_view(frame);
+        self.subscribed_group_count -= u32::from(is_subscribed_view);
+        self.view_credit.record_event(frame.len() as u64, is_subscribed_view || is_state_view(frame));
     }
 
     /// Applies the rule for slow readers to the events here and in `output`.

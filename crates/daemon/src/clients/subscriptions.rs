@@ -144,6 +144,9 @@ impl Clients {
                         || (is_daemon_group_allowed && target == Target::Group(DAEMON_GROUP))
                         || matches!(target, Target::Group(group) if node.is_joined(key, group))
                 });
+                let group_count = targets.iter().filter(|target| matches!(target, Target::Group(_))).count();
+                let subscribed_count = &mut self.connections[key].receive_queue.subscribed_group_count;
+                *subscribed_count = (group_count as u32).max(*subscribed_count);
                 for (group, reason) in node.subscribe_targets(key, start, &targets, cost_bytes)? {
                     self.refuse_join(key, group, reason);
                 }

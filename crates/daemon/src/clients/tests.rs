@@ -5,6 +5,7 @@ mod fixture;
 mod held_hellos;
 mod receiving;
 mod slow_readers;
+mod subscriptions;
 mod writing;
 
 use std::io::{Read, Write};
