@@ -176,11 +176,12 @@ impl SlowReplicaDetector {
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 let marginal_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION);
-                let is_marginal = score < 2 * threshold + BURST_MEDIAN_FACTOR * median_score * u32::from(is_follower);
+                let is_marginal = score < 2 * threshold;
+                let may_be_burst = is_follower && score < 2 * threshold + BURST_MEDIAN_FACTOR * median_score;
                 report.excess_lateness = score.saturating_sub(threshold);
                 report.late_since = report.late_since.or(Some(context.now)).filter(|_| score > threshold);
-                report.needs_relief =
-                    !is_marginal || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
+                report.needs_relief = !(is_marginal || may_be_burst)
+                    || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
                 let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
@@ -192,8 +193,10 @@ impl SlowReplicaDetector {
                 let min_duration = match () {
                     _ if is_lossy || is_bottleneck => Duration::ZERO,
                     _ if is_marginal => marginal_duration,
-                    // It first loses its leaves, and its next window of pings shows whether that has sufficed.
-                    _ if is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
+                    // Its next window of pings shows whether the burst has ended, or the loss of its leaves has sufficed.
+                    _ if may_be_burst
+                        || (is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2) =>
+                    {
                         context.get_duration(Timeouts::PING_WINDOW) * 3 / 2
                     }
                     _ => Duration::ZERO,

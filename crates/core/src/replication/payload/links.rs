@@ -92,7 +92,7 @@ impl Link {
 
     /// Whether pushes keep arriving, and all were queued before `position`. Any other of that age is then still queued.
     pub fn has_queued_pushes(&self, context: &Context, position: u64) -> bool {
-        let max_gap = context.get_duration(Timeouts::FETCH_DELAY) + 2 * self.channel.sender.round_trip.get_mean();
+        let max_gap = context.get_duration(Timeouts::FETCH_DELAY) + 2 * self.channel.get_last_round_trip();
         self.last_push.1 < position && context.now - self.last_push.0 < max_gap
     }
 

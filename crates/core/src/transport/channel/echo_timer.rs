@@ -20,6 +20,7 @@ pub(super) struct EchoTimer {
     /// The peer's last timestamp, and this daemon's at its arrival.
     received: Option<(u16, u16)>,
     min_round_trip: Option<Duration>,
+    pub last_round_trip: Duration,
     report_at: Time,
 }
 
@@ -51,6 +52,7 @@ impl EchoTimer {
         // Rounding can make a round trip of a few microseconds negative.
         let unit_count = timestamp.wrapping_sub(header.returned_timestamp.get()).cast_signed().max(0);
         let round_trip = Duration::from_nanos(unit_count as u64 * UNIT_NS);
+        self.last_round_trip = round_trip;
         let min_round_trip = self.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
         let queueing_delay = round_trip - min_round_trip;
         self.min_round_trip = Some(min_round_trip + queueing_delay / MIN_DECAY_DIVISOR);

@@ -307,6 +307,11 @@ impl Channel {
         self.pacing_us = interval.as_micros().min(u16::MAX.into()) as u16;
     }
 
+    /// The round trip that the peer's last batch has ended. Unlike the sender's estimate, it has no wait for an answer.
+    pub fn get_last_round_trip(&self) -> Duration {
+        self.echo_timer.last_round_trip
+    }
+
     /// The earliest time at which new data can leave.
     pub fn get_batch_time(&self) -> Time {
         self.batch_clock.start_at
