@@ -11,7 +11,7 @@ use ordercast_core::{Config, CopyBacklog, Host, HostChangeError, Node, SettingsC
 use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
 use crate::limits::check_counters;
-use crate::network::{HostIndex, LinkUsage};
+use crate::network::{HostIndex, LinkUsage, PolicerCounts};
 use crate::parameters::build_host_list;
 use crate::payload_losses::PayloadLosses;
 use crate::process::Process;
@@ -120,6 +120,10 @@ impl Cluster {
     /// Returns the upstream that `host` follows, if it is a leaf that has one.
     pub fn get_upstream(&self, host: HostIndex) -> Option<HostIndex> {
         self.get_node(host)?.get_status().upstream.map(|name| parse_host_name(&name))
+    }
+
+    pub fn get_policer_counts(&self) -> PolicerCounts {
+        self.transport.network.policer_counts
     }
 
     pub fn get_link_usage(&self, host: HostIndex) -> LinkUsage {

@@ -277,7 +277,10 @@ impl FaultRecord {
             Impairment::Duplication { .. } => true,
             Impairment::Loss(probability) => probability * self.hosts.len() as f64 <= MAX_MILD_LOSS,
             Impairment::Delay { max, .. } => is_short(max),
-            Impairment::BurstLoss { .. } | Impairment::RateLimit { .. } | Impairment::BatchRateLimit { .. } => false,
+            Impairment::BurstLoss { .. }
+            | Impairment::RateLimit { .. }
+            | Impairment::BatchRateLimit { .. }
+            | Impairment::Policer { .. } => false,
             Impairment::IdlePathDelay { delay, .. } => is_short(delay),
         };
         match &self.fault {

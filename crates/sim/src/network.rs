@@ -69,6 +69,13 @@ pub struct LinkUsage {
     pub dropped_bytes: u64,
 }
 
+/// The datagrams of all rules with an [`Impairment::Policer`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PolicerCounts {
+    pub passed_count: u64,
+    pub dropped_count: u64,
+}
+
 #[derive(Clone, Debug)]
 pub enum HostSet {
     All,
@@ -113,6 +120,8 @@ pub enum Impairment {
     BatchRateLimit { kilobits_per_second: u64, queue_bytes: u64 },
     /// Holds a link's datagrams for `delay`, from the first one after `idle_time` without any.
     IdlePathDelay { idle_time: Duration, delay: Duration },
+    /// Drops the datagrams beyond `datagram_rate` per second and a burst of `burst_count`, and delays none.
+    Policer { datagram_rate: u32, burst_count: u32 },
 }
 
 /// Impairs the datagrams from `sources` to `destinations` that match `filter`.
@@ -183,7 +192,7 @@ struct ActiveRule {
     fault_id: usize,
     rule: LinkRule,
     burst_end: Time,
-    /// When the queue of an [`Impairment::RateLimit`] is empty.
+    /// When the queue of an [`Impairment::RateLimit`] is empty, or the burst of a policer is restored.
     queue_end: Time,
     batch: Option<Batch>,
 }
@@ -229,6 +238,7 @@ impl ActiveRule {
 pub(crate) struct Network {
     /// By host.
     pub usages: Vec<LinkUsage>,
+    pub policer_counts: PolicerCounts,
     parameters: NetworkParameters,
     rng: Rng,
     rules: Vec<ActiveRule>,
@@ -244,7 +254,16 @@ impl Network {
     pub fn new(parameters: NetworkParameters, host_count: usize, rng: Rng) -> Self {
         let (transmit_ends, last_arrivals) = (vec![Time(0); host_count], vec![Time(0); host_count * host_count]);
         let (usages, capacities) = (vec![LinkUsage::default(); host_count], vec![Vec::new(); host_count]);
-        Self { usages, parameters, rng, rules: Vec::new(), transmit_ends, capacities, last_arrivals }
+        Self {
+            usages,
+            policer_counts: PolicerCounts::default(),
+            parameters,
+            rng,
+            rules: Vec::new(),
+            transmit_ends,
+            capacities,
+            last_arrivals,
+        }
     }
 
     pub fn add_rule(&mut self, fault_id: usize, rule: LinkRule) {
@@ -316,6 +335,15 @@ impl Network {
                 }
                 Impairment::IdlePathDelay { idle_time, delay } if departure - *last_arrival > idle_time => {
                     departure = departure + delay;
+                }
+                Impairment::Policer { datagram_rate, burst_count } => {
+                    let spacing = Duration::from_secs(1) / datagram_rate;
+                    if active.queue_end - departure >= spacing * burst_count {
+                        self.policer_counts.dropped_count += 1;
+                        return [None; 2];
+                    }
+                    active.queue_end = active.queue_end.max(departure) + spacing;
+                    self.policer_counts.passed_count += 1;
                 }
                 _ => {}
             }

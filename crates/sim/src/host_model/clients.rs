@@ -21,7 +21,8 @@ struct Client {
     send_count: u32,
     /// For each request without a position, whether it is a send.
     unordered: VecDeque<bool>,
-    unconfirmed_count: u32,
+    /// The cost of its unconfirmed requests.
+    unconfirmed_bytes: usize,
     /// The value of [`Clients::wake_up_count`] at its last event.
     last_wake_up: u64,
 }
@@ -95,7 +96,7 @@ impl Clients {
             handle: Some(handle),
             send_count: 0,
             unordered: VecDeque::new(),
-            unconfirmed_count: 0,
+            unconfirmed_bytes: 0,
             last_wake_up: 0,
         });
     }
@@ -135,7 +136,7 @@ impl Clients {
             self.recorder.iter_mut().for_each(|recorder| record_request(recorder, handle, now.0, group));
             node.submit_request(key, request).expect("the workload is within the limits on joins");
             self.clients[key].unordered.push_back(false);
-            self.clients[key].unconfirmed_count += 1;
+            self.clients[key].unconfirmed_bytes += request.get_cost_bytes();
         }
         self.request_cost_ns += environment.profile.client.request_ns * request_count as f64;
         request_count
@@ -160,7 +161,12 @@ impl Clients {
     ) -> bool {
         let second_group = send.second_group_index.map(|index| environment.group_names[index as usize].as_str());
         let groups = &[first_group, second_group.unwrap_or_default()][..1 + usize::from(second_group.is_some())];
-        let (client, service, is_refused) = (&mut self.clients[key], send.service, node.is_send_buffer_full());
+        let (client, service) = (&mut self.clients[key], send.service);
+        self.encoded_content.clear();
+        Content::write(&mut self.encoded_content, service, groups, &self.payload);
+        let request = Request::Send(Content::decode(&self.encoded_content).expect("the workload was validated"));
+        let next_bytes = client.unconfirmed_bytes + request.get_cost_bytes();
+        let is_refused = node.get_fair_share(0).is_some_and(|share_bytes| next_bytes > share_bytes);
         if let Some((recorder, handle)) = self.recorder.as_mut().zip(client.handle) {
             let (send_index, payload) = (client.send_count, &self.payload);
             recorder.record_send(
@@ -171,12 +177,9 @@ impl Clients {
         }
         client.send_count += 1;
         if !is_refused {
-            self.encoded_content.clear();
-            Content::write(&mut self.encoded_content, service, groups, &self.payload);
-            let content = Content::decode(&self.encoded_content).expect("the workload was validated");
-            node.submit_request(key, Request::Send(content)).expect("only a join can fail");
+            node.submit_request(key, request).expect("only a join can fail");
             client.unordered.push_back(true);
-            client.unconfirmed_count += 1;
+            client.unconfirmed_bytes = next_bytes;
         }
         !is_refused
     }
@@ -195,8 +198,8 @@ impl Clients {
         self.totals.ordered_send_count += u64::from(is_send);
     }
 
-    pub fn confirm_request(&mut self, key: ClientKey) {
-        self.clients[key].unconfirmed_count -= 1;
+    pub fn confirm_request(&mut self, key: ClientKey, cost_bytes: usize) {
+        self.clients[key].unconfirmed_bytes -= cost_bytes;
     }
 
     pub fn receive_frame(&mut self, environment: &Environment, now: Time, key: ClientKey, frame: &[u8]) {
@@ -280,7 +283,7 @@ impl Clients {
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
             && self.wake_ups.is_empty()
-            && self.clients.iter().all(|client| client.handle.is_none() || client.unconfirmed_count == 0)
+            && self.clients.iter().all(|client| client.handle.is_none() || client.unconfirmed_bytes == 0)
     }
 
     pub fn take_log(&mut self) -> Option<Log> {

@@ -123,8 +123,8 @@ impl Output for ModelOutput<'_> {
         false
     }
 
-    fn confirm_request(&mut self, client: ClientKey, _cost_bytes: usize) {
-        self.clients.confirm_request(client);
+    fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
+        self.clients.confirm_request(client, cost_bytes);
     }
 
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ordercast_checker::{End, Scenario, check_history};
 use ordercast_core::Time;
-use ordercast_core::status::Role;
+use ordercast_core::status::{Role, State};
 use ordercast_workload::plan::Plan;
 use ordercast_workload::schedule::{Operation, OperationKind, Schedule};
 use ordercast_workload::workload::Workload;
@@ -28,6 +28,7 @@ const JOIN_SILENCE: Duration = Duration::from_millis(40);
 const DRAIN_SILENCE: Duration = Duration::from_millis(300);
 /// Faults start and end at multiples of this.
 const SLICE_DURATION: Duration = Duration::from_millis(10);
+const FORMATION_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct LoadOptions {
@@ -125,8 +126,12 @@ impl<'a> Run<'a> {
     }
 
     fn run_phases(&mut self, options: &LoadOptions, plan: &Plan) -> Result<LoadReport> {
-        let is_formed = self.cluster.wait_until(PHASE_TIMEOUT, ModelCluster::is_formed);
-        ensure!(is_formed, "the cluster has not formed in {PHASE_TIMEOUT:?}");
+        while !self.cluster.wait_until(FORMATION_PROGRESS_INTERVAL, ModelCluster::is_formed) {
+            let active_count = self.cluster.iterate_nodes().filter(|node| node.get_state() == State::Active).count();
+            let replica_count = self.cluster.iterate_nodes().filter(|node| node.get_role() != Role::Leaf).count();
+            (self.report_progress)(self.cluster.now, &format!("{active_count} active daemons, {replica_count} replicas"));
+            ensure!(self.cluster.now - Time(0) < PHASE_TIMEOUT, "the cluster has not formed in {PHASE_TIMEOUT:?}");
+        }
         self.cluster.recording.iter_mut().for_each(|recording| recording.select_hosts(&self.cluster.hosts));
         self.end_phase("the cluster has formed");
         self.queue_joins(plan, 0..self.cluster.hosts.len());

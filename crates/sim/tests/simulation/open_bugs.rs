@@ -101,3 +101,37 @@ fn lossy_leaf_is_suspended_within_1_s_with_any_seed() {
         });
     }
 }
+
+/// Bug 2191. The policer passes an eighth of the 1,600 datagrams per second that the leaf uses, and has no queue.
+fn assert_backoff_from_policer(is_inbound: bool) {
+    let datagram_rate = 200;
+    let mut parameters = build_ring_parameters(12, 3);
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(7));
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let simulation = &mut loaded.simulation;
+    let leaf = *simulation.cluster.list_hosts_with_role(Role::Leaf).last().unwrap();
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, Impairment::Policer { datagram_rate, burst_count: 5 });
+    simulation.cluster.inject_fault(Fault::Links(vec![if is_inbound { rule } else { rule.reverse_direction() }]));
+    let [start, end] = [SECOND, 2 * SECOND].map(|duration| {
+        simulation.run_for(duration);
+        simulation.cluster.get_policer_counts()
+    });
+    let (passed_count, dropped_count) =
+        (end.passed_count - start.passed_count, end.dropped_count - start.dropped_count);
+    let description = format!("passed_count = {passed_count}, dropped_count = {dropped_count}");
+    assert!(passed_count > datagram_rate.into(), "under half of datagram_rate was used: {description}");
+    loaded.finish_run().assert_no_disconnect();
+    assert!(4 * dropped_count < passed_count, "the policer dropped over a fifth of the datagrams: {description}");
+}
+
+#[test]
+#[should_panic(expected = "the policer dropped over a fifth")]
+fn upstream_backs_off_from_a_policer_on_its_leaf() {
+    assert_backoff_from_policer(true);
+}
+
+#[test]
+#[should_panic(expected = "the policer dropped over a fifth")]
+fn leaf_backs_off_from_a_policer_on_its_uplink() {
+    assert_backoff_from_policer(false);
+}
