@@ -21,6 +21,7 @@ It also happens without configured loss, so the limit probably takes reordering 
 
 **Why no check failed.** The change was measured only in the simulator. CI runs this workload with `suspicion_timeout_ms = 2000`, and asserts no latency. That run had a p99 of 13 and 31 ms, and no suspension.
 
-**Remedy.** That commit is reverted, so senders again hardly back off from a policer.
+**Remedy.** That commit is reverted, so senders again hardly back off from a policer. The two tests `open_bugs::*_backs_off_from_a_policer_*` are expected failures.
+A second design was not tried: only real daemons that lack CPU time can show that it is harmless.
 
 **With followers,** the same alternated runs at 120,000 sends/s and 75 replicas refused 0.06%, 0 and 0, against 13%, 13% and 8%. Their p99 was 3.5 to 5.3 s, with all cores busy.

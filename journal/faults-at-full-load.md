@@ -30,14 +30,36 @@ Each row adds to the previous one. All have that partition, for 1.2 s, with one 
   A stream now requests up to 4 MiB at once. That of a suspended daemon keeps the earlier pace, because nobody waits for it. One whose daemon has not answered requests nothing further: the failure of a zone had caused 680,000 fetches/s for crashed leaves.
 - **Orphans.** The relay with the fewest feeds got a failed relay's followers. That was another orphan, or the failed relay's replacement, whose log begins after their next entry.
 - **Hold.** The leader held a suspension for up to 50 ms while others were imminent. A leaf's delays only safe messages, but a follower's delays every message of its leaves.
+  The table's run had no hold at all. That split the views of daemons that fail together into two records, so a follower's suspension now waits for up to 10 ms.
 - **Returning leaves.** After 1 s, a leaf asks to be served by any replica that hears it, and it always asks a ring member. So all returning leaves caught up on members, which have no payloads, and stayed there. The median ordering delay tripled.
   A member now takes a leaf only after two other moves.
+
+## A third of the hosts
+
+| Preset and fault, with labels | During the fault | After it |
+| --- | --- | --- |
+| `cloud`, a crash, before all changes | 537 / 553 | 100 / 118 |
+| `measured`, a partition of 2 s | 826 / 853 | Over 1,142 for agreed messages, and no safe message for the run's last 0.85 s |
+| The same, with the changes below | 802 / 815 | 1,073 / 1,113 |
+
+Nothing was refused, and no other daemon was suspended. The wait has four detections in series: the members, the relays that those fed, the followers of those, and their leaves. Each takes 130 to 200 ms.
+
+- **Resumptions starved safe messages.** Each change restarts the round of every unreleased message, the leader wrote one every 300 ms, and a round took 450 ms beside the catch-up of 133 daemons. A resumption now waits for the previous restart's release.
+  With a round of 400 ms, `series_of_resumptions_does_not_starve_safe_messages` has a longest wait of 1.1 s.
+- **Fetches for absent leaves** went on at 20,000 per second, one for each round trip of each stream. A suspended daemon's stream now requests nothing until it answers.
+  The first version counted that time as a wait for the payload, so a returning leaf was suspended again as `payload_unavailable`.
+
+## 2,000 daemons
+
+Each daemon counted all daemons for each admission, which made a formation cubic. In the model that was 125 core-seconds, and it is 38 with an incremental count. The virtual time is about 4 s, and `torvane-light.toml` then has a p99 of 12 / 22 ms on `cloud` with 36 replicas.
+With 150 replicas the model needed over 39 GB for the initial joins, and we ended it.
 
 ## What failed
 
 | Attempt | Result |
 | --- | --- |
 | A returning leaf postpones its request for 100 ms, so that it keeps the upstream that has its pushes | Half of the leaves still moved, because that upstream's probes had backed off to an eighth of the outage. It also failed two tests of slow links and paused holders. Dropped |
+| An intake weighs each backlog only up to one batch, so that other leaves pass that of a returning one | No gain after the partition of a zone, and a burst that fits the buffers had a refusal. Dropped |
 | Every moved feed avoids young relays | That changed the tree during the formation, in which no follower lags. Only orphans do so now |
 
 **Wrong guess:** that fetches from failed holders waited for their timeouts. Of about 20,000 fetches, 13 took over 70 ms. Most of those waited for a push from an upstream whose own feed had stopped, so that its pushes seemed queued. That is unchanged.

@@ -104,6 +104,11 @@ impl SafeMessages {
         self.push_waiting_record(origin, connection_id, WaitingRecord::Descriptor(payload, names));
     }
 
+    /// Whether an admission or a change has restarted the wait of an unreleased message.
+    pub fn is_awaiting_change(&self) -> bool {
+        self.unreleased.front().is_some_and(|message| message.required_position > message.id)
+    }
+
     /// The first and last position whose acknowledgement can release a message.
     pub fn get_awaited_positions(&self) -> Option<RangeInclusive<u64>> {
         Some(self.unreleased.front()?.required_position..=self.unreleased.back()?.required_position)

@@ -129,7 +129,10 @@ impl<'a> Run<'a> {
         while !self.cluster.wait_until(FORMATION_PROGRESS_INTERVAL, ModelCluster::is_formed) {
             let active_count = self.cluster.iterate_nodes().filter(|node| node.get_state() == State::Active).count();
             let replica_count = self.cluster.iterate_nodes().filter(|node| node.get_role() != Role::Leaf).count();
-            (self.report_progress)(self.cluster.now, &format!("{active_count} active daemons, {replica_count} replicas"));
+            (self.report_progress)(
+                self.cluster.now,
+                &format!("{active_count} active daemons, {replica_count} replicas"),
+            );
             ensure!(self.cluster.now - Time(0) < PHASE_TIMEOUT, "the cluster has not formed in {PHASE_TIMEOUT:?}");
         }
         self.cluster.recording.iter_mut().for_each(|recording| recording.select_hosts(&self.cluster.hosts));

@@ -1,9 +1,10 @@
 //! Many clients of one daemon join, leave or disconnect at once, or one client floods their group.
 
-use ordercast_sim::{Cluster, HostIndex, Simulation};
+use ordercast_core::status::Role;
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters};
 
 const MEMBER_COUNT: usize = 600;
 const GROUP: &str = "large";
@@ -142,4 +143,33 @@ fn large_messages_to_a_dense_group_are_ordered_singly_with_time_for_a_backlog_re
     assert_eq!(simulation.cluster.count_unordered_requests(sender), MESSAGE_COUNT - 1);
     simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
     simulation.finish_run();
+}
+
+/// A safe round takes 400 ms, and the leader would resume some of the paused leaves every 300 ms.
+#[test]
+fn series_of_resumptions_does_not_starve_safe_messages() {
+    let mut parameters = build_ring_parameters(36, 3);
+    parameters.tuning.replica_count = Some(12);
+    let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(72) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let simulation = &mut loaded.simulation;
+    let mut delayed_leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let paused_leaves = delayed_leaves.split_off(14);
+    // A larger step would count as a silence.
+    let delay = Impairment::Delay { probability: 1.0, min: 50 * MILLISECOND, max: 50 * MILLISECOND };
+    for _ in 0..8 {
+        let rule = LinkRule::impair_outbound(&delayed_leaves, Filter::Kind("StreamUp"), delay);
+        simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        simulation.run_for(300 * MILLISECOND);
+    }
+    let pause_leaf = |&leaf: &HostIndex| simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    let pauses = Vec::from_iter(paused_leaves.iter().map(pause_leaf));
+    simulation.run_for(2 * SECOND);
+    let start = simulation.cluster.get_time();
+    for pause in pauses {
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(300 * MILLISECOND);
+    }
+    let outcome = Outcome { start, ..loaded.finish_run() };
+    outcome.assert_max_wait(&paused_leaves, 2 * SECOND);
 }

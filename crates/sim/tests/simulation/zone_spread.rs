@@ -57,6 +57,23 @@ fn failure_of_any_minority_zone_disconnects_only_its_own_clients() {
     }
 }
 
+/// Each zone has 3 ring members, 15 followers and 12 leaves.
+#[test]
+fn failure_of_a_zone_with_followers_refuses_nothing_and_costs_at_most_1_s() {
+    for (failure_domain_count, hosts) in [(0, Vec::from_iter(0..30)), (3, Vec::from_iter((0..90).step_by(3)))] {
+        let mut parameters = Parameters { failure_domain_count, ..build_parameters(90) };
+        parameters.tuning.replica_count = Some(54);
+        let simulation = start_zones(parameters, &list_zones(&[90]));
+        let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(180));
+        loaded.simulation.cluster.inject_fault(Fault::PowerLoss(hosts.clone()));
+        loaded.simulation.run_for(SECOND);
+        assert_eq!(loaded.simulation.cluster.get_send_counts().refused, 0);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&hosts);
+        outcome.assert_max_wait(&hosts, SECOND);
+    }
+}
+
 #[test]
 fn zone_lacks_commit_copies_consecutive_members_of_a_large_ring() {
     let zones = list_zones(&[5, 5, 5]);

@@ -154,6 +154,9 @@ impl Groups {
         self.memberships.extend(locate_members(members).map(|(id, _)| (id, index)));
         *self.groups.find_or_insert_group(name.as_bytes(), Group::default).membership =
             Membership { index, members: MemberList(members.to_vec()) };
+        if name == DAEMON_GROUP {
+            self.daemon_count = self.iterate_daemons().count();
+        }
     }
 
     /// Loads the groups in `names` and announces their clients, so that the cache misses of the coming deliveries
@@ -236,7 +239,12 @@ impl Groups {
         let view = View::decode(split_frame(frame)?.1)?;
         let recipient_count = self.apply_view(output, clients, view, frame)?;
         if view.group == DAEMON_GROUP {
-            self.daemon_count = self.iterate_daemons().count();
+            // A count of the whole list for each admission would make a formation cubic in the number of daemons.
+            let changed_count = filter_daemons(view.changed).count();
+            self.daemon_count = match view.cause {
+                ViewCause::Join => self.daemon_count + changed_count,
+                _ => self.daemon_count.saturating_sub(changed_count),
+            };
         }
         Ok(recipient_count)
     }
@@ -323,8 +331,7 @@ impl Groups {
     /// Iterates over the name of each daemon, and whether it is suspended.
     pub fn iterate_daemons(&self) -> impl Iterator<Item = (&str, bool)> {
         let group = self.groups.find_group(DAEMON_GROUP.as_bytes());
-        let members = group.map_or(Members::default(), |group| group.membership.members.get_members());
-        members.flatten().filter_map(|member| Some((member.name.strip_prefix('@')?, member.is_suspended)))
+        filter_daemons(group.map_or(Members::default(), |group| group.membership.members.get_members()))
     }
 
     #[inline]
@@ -372,4 +379,9 @@ fn decrement_count(counts: &mut MembershipCounts, connection_id: u64) -> bool {
         counts.remove(&connection_id);
     }
     true
+}
+
+/// Iterates over the name of each daemon among `members` of [`DAEMON_GROUP`], and whether it is suspended.
+fn filter_daemons(members: Members<'_>) -> impl Iterator<Item = (&str, bool)> {
+    members.flatten().filter_map(|member| Some((member.name.strip_prefix('@')?, member.is_suspended)))
 }

@@ -35,22 +35,25 @@ impl StateChangeBatcher {
         let token_timeout = conditions.get_token_timeout();
         self.recorded_at.retain(|_, &mut recorded_at| now - recorded_at < token_timeout);
         requests.due.retain(|(_, attachment)| !self.recorded_at.contains_key(&attachment.slot));
+        // Each change restarts the round of every unreleased safe message, so a series of resumptions would starve them.
+        if sequencer.has_running_quorum() && sequencer.safe.is_awaiting_change() {
+            requests.due.retain(|&(change, _)| change != StateChange::Resume);
+        }
         for kind in ChangeKind::ALL {
-            let max_hold = context.get_duration(if kind == ChangeKind::Resume {
-                Timeouts::MAX_RESUMPTION_HOLD
-            } else {
-                Timeouts::MAX_CHANGE_HOLD
-            });
             let is_of_kind = |change: StateChange| ChangeKind::classify_change(change) == kind;
-            // A follower's suspension ends the wait of its leaves and of the followers that it feeds.
-            let is_urgent = |&(change, attachment): &(StateChange, Attachment)| {
+            let is_for_follower = |&(change, attachment): &(StateChange, Attachment)| {
                 is_of_kind(change) && sequencer.replicas.followers.contains(attachment.slot)
             };
+            let max_hold = context.get_duration(match kind {
+                ChangeKind::Resume => Timeouts::MAX_RESUMPTION_HOLD,
+                // All messages of a follower's leaves wait, and so do the followers that it feeds.
+                _ if requests.due.iter().any(is_for_follower) => Timeouts::STATUS_INTERVAL,
+                _ => Timeouts::MAX_CHANGE_HOLD,
+            });
             let held_since = &mut self.held_since[kind as usize];
             if requests.due.iter().any(|&(change, _)| is_of_kind(change))
                 && requests.is_imminent[kind as usize]
                 && sequencer.has_quorum
-                && !requests.due.iter().any(is_urgent)
                 && now - *held_since.get_or_insert(now) < max_hold
             {
                 requests.due.retain(|&(change, _)| !is_of_kind(change));

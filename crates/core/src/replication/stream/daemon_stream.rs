@@ -172,6 +172,7 @@ impl DaemonStream {
 
     /// Appends items from the store. Returns whether the window has room for a further step.
     pub(super) fn catch_up(&mut self, now: Time, store: &ItemStore, payloads: &mut impl PayloadSource) -> bool {
+        let (is_answering, is_suspended) = (self.is_answering(), self.channel.watermark.is_suspended != 0);
         let Some(backlog) = &mut self.backlog else { return false };
         for (scanned_count, item) in store.iterate_after(backlog.position).enumerate() {
             if scanned_count == MAX_SCANNED_ITEM_COUNT {
@@ -181,10 +182,12 @@ impl DaemonStream {
                 let Some(output) = self.channel.sender.reserve_frame() else { return false };
                 let id = item.get_payload_id();
                 let Some(payload) = id.map_or(Some(&[][..]), |id| payloads.get_payload(id)) else {
-                    let since = backlog.awaited_payload.map_or(now, |awaited| awaited.since);
+                    let is_requested = is_answering || !is_suspended;
+                    let since = backlog.awaited_payload.filter(|_| is_requested).map_or(now, |awaited| awaited.since);
                     backlog.awaited_payload = id.map(|id| AwaitedPayload { id, is_lost: payloads.is_lost(id), since });
                     self.blocked_at = now;
-                    if item.get_payload_ref().is_some_and(|payload| payloads.request_payload(&payload)) {
+                    if is_requested && item.get_payload_ref().is_some_and(|payload| payloads.request_payload(&payload))
+                    {
                         backlog.prefetch = Some(Prefetch::new(backlog.position));
                     }
                     return self.poll_prefetch(store, payloads);
@@ -199,9 +202,14 @@ impl DaemonStream {
         false
     }
 
-    /// Returns whether a further step is due. A daemon that has not answered may have failed, or may have those items.
+    /// A daemon that has not answered this stream may have failed, or may have the items of its backlog.
+    fn is_answering(&self) -> bool {
+        self.is_local || self.channel.heard_at.is_some()
+    }
+
+    /// Returns whether a further step is due.
     fn poll_prefetch(&mut self, store: &ItemStore, payloads: &mut impl PayloadSource) -> bool {
-        let is_answering = self.is_local || self.channel.heard_at.is_some();
+        let is_answering = self.is_answering();
         let Some(Backlog { prefetch, .. }) = self.backlog.as_mut().filter(|_| is_answering) else { return false };
         if let Some(due) = prefetch.filter(Prefetch::is_step_due) {
             *prefetch = due.run_step(store, self.attachment.slot, payloads);

@@ -93,6 +93,7 @@ fn prefetch_ends_early_for_large_payloads_and_for_a_suspended_or_silent_daemon()
     assert_eq!(count_prefetched_payloads(1 << 20, true, false), 82);
     assert_eq!(count_prefetched_payloads(1000, true, true), 82);
     assert_eq!(count_prefetched_payloads(1000, false, false), 1);
+    assert_eq!(count_prefetched_payloads(1000, false, true), 0);
 }
 
 #[test]
