@@ -58,8 +58,12 @@ impl Clients {
     /// Whether copies of a backlog could take the memory that the shared frames need.
     #[inline]
     pub(super) fn prefers_shared_frames(&self) -> bool {
-        self.delivery_delay.get_clock().delay >= MIN_SHARING_DELAY
-            || self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
+        self.delivery_delay.get_clock().delay >= MIN_SHARING_DELAY || self.is_near_receive_budget()
+    }
+
+    #[inline]
+    pub(super) fn is_near_receive_budget(&self) -> bool {
+        self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
     }
 
     /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
@@ -155,6 +159,7 @@ impl Clients {
         while copied_bytes < COPY_BUDGET_BYTES
             && let Some(key) = self.schedule.take_copy(&mut self.connections)
         {
+            self.check_slow_reader(key);
             copied_bytes += self.copy_frames(key);
         }
     }

@@ -11,7 +11,7 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 
 use super::Clients;
-use super::reader_lag::DeliveryClock;
+use super::reader_lag::{DeliveryClock, MIN_EXPLAINING_DELAY};
 
 /// A daemon's suspension, resumption or removal causes a view in each group of its clients at once. A reader must begin
 /// to take them within this time, and then has a [credit](super::reader_lag::ViewCredit) for them.
@@ -32,6 +32,8 @@ pub struct DeliveryDelay {
     stream_delay_end: Time,
     origin_delay_end: Time,
     view_delay_end: Time,
+    /// Near the receive budget, short queues delay the events of a reader that polls.
+    has_short_queues: bool,
 }
 
 impl DeliveryDelay {
@@ -46,6 +48,7 @@ impl DeliveryDelay {
             stream_delay_end: now,
             origin_delay_end: now,
             view_delay_end: now,
+            has_short_queues: false,
         }
     }
 
@@ -60,6 +63,7 @@ impl DeliveryDelay {
         self.stream_delay_end = self.stream_delay_end.max(now + (now - self.current_at));
         self.origin_delay_end = self.origin_delay_end.max(now + self.max_origin_delay);
         self.clock.delay = (self.stream_delay_end - now) + (self.origin_delay_end - now) + (self.view_delay_end - now);
+        self.clock.delay = self.clock.delay.max(MIN_EXPLAINING_DELAY * u32::from(self.has_short_queues));
     }
 
     fn update_max_origin_delay(&mut self) {
@@ -71,6 +75,7 @@ impl DeliveryDelay {
 impl Clients {
     /// Starts each iteration, and returns for how long the process was paused. `deadline` is when the iteration was due.
     pub fn update_delivery_delay(&mut self, now: Time, deadline: Time, state: State) -> Duration {
+        self.delivery_delay.has_short_queues = self.is_near_receive_budget();
         let delay = &mut self.delivery_delay;
         let previous_time = std::mem::replace(&mut delay.updated_at, now);
         let pause = (now - deadline.max(previous_time)).saturating_sub(MAX_ITERATION_DELAY);

@@ -9,11 +9,20 @@
 //! A measured wait is therefore never too long, and the oldest event's wait is at most twice the allowed lag.
 //!
 //! A reader that reads may in addition be behind by its [`ViewCredit`].
+//!
+//! Without a known delay, the limit also bounds the bytes: the backlog of a stalled reader *overflows* at its limit,
+//! and is discarded. A report of a delay can follow its first events, so the disconnect waits until the reader's next read.
 
 use std::time::Duration;
 
 /// It also covers the delays that are too short for a report, and the time that a report can follow its first events.
 pub const MIN_ALLOWED_LAG: Duration = Duration::from_secs(1);
+/// A shorter time without a read is no stall.
+const MIN_STALL_TIME: Duration = Duration::from_millis(20);
+/// A shorter delay explains no overflow. A busy host pauses its daemon for that long.
+pub const MIN_EXPLAINING_DELAY: Duration = Duration::from_millis(100);
+/// A smaller backlog does not overflow, because a delay that is too short for a report can exceed a small limit.
+const MIN_OVERFLOW_BYTES: u64 = 1 << 20;
 
 /// The daemon's times, which all readers share.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,8 +100,11 @@ pub struct ReaderLag {
     /// The values at the last check.
     credit: ViewCredit,
     taken_bytes: u64,
+    has_overflowed: bool,
     /// Whether the reader has taken an awaiting event since the credit began. A stalled reader gets no credit.
     has_read: bool,
+    /// How long events have waited for the reader since it last took one.
+    stall_time: Duration,
     /// The `running_time` of the last check, if the events then awaited the reader.
     awaited_since: Option<Duration>,
     /// The highest `delay` since the reader last kept up, and the `paused_time` then.
@@ -120,6 +132,13 @@ impl ReaderLag {
     fn get_allowed_lag(&self, checkpoint: Checkpoint) -> Duration {
         MIN_ALLOWED_LAG + self.max_delay + checkpoint.paused_time.saturating_sub(self.initial_paused_time)
     }
+
+    fn has_unexplained_overflow(&self) -> bool {
+        self.has_overflowed
+            && self.stall_time >= MIN_STALL_TIME
+            && self.get_allowed_lag(self.checkpoint) < MIN_ALLOWED_LAG + MIN_EXPLAINING_DELAY
+            && self.credit.view_count == 0
+    }
 }
 
 /// Returns the state for the next check, or that the reader must be disconnected.
@@ -130,7 +149,15 @@ pub fn check_reader_lag(mut lag: ReaderLag, clock: DeliveryClock, backlog: Backl
         lag.extended_at = clock.running_time;
     }
     let taken_bytes = backlog.delivered_bytes.saturating_sub(backlog.unread_bytes);
-    lag.has_read |= lag.awaited_since.is_some() && taken_bytes > lag.taken_bytes;
+    let has_progress = taken_bytes > lag.taken_bytes;
+    let wait = lag.awaited_since.map_or(Duration::ZERO, |since| clock.running_time - since);
+    lag.stall_time += wait;
+    if has_progress && lag.has_unexplained_overflow() {
+        return Err(SlowReader);
+    }
+    lag.stall_time = if has_progress { Duration::ZERO } else { lag.stall_time };
+    lag.has_overflowed = backlog.is_over_limit && backlog.unread_bytes > MIN_OVERFLOW_BYTES;
+    lag.has_read |= lag.awaited_since.is_some() && has_progress;
     if backlog.credit.view_count > lag.credit.view_count {
         lag.has_read &= lag.credit.view_count > 0;
         lag.extended_at = clock.running_time;
@@ -145,7 +172,6 @@ pub fn check_reader_lag(mut lag: ReaderLag, clock: DeliveryClock, backlog: Backl
         lag.initial_paused_time = lag.checkpoint.paused_time;
         lag.credit = ViewCredit::default();
     }
-    let wait = lag.awaited_since.map_or(Duration::ZERO, |since| clock.running_time - since);
     lag.checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes, clock);
     lag.credited_checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes - lag.credit.byte_count, clock);
     if lag.checkpoint.wait > MIN_ALLOWED_LAG / 2 {

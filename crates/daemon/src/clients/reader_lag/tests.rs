@@ -87,7 +87,7 @@ struct Scenario {
     /// What the reader's library takes from the daemon in advance, once in each `read_ahead_interval`.
     read_ahead_bytes: u64,
     read_ahead_interval: u64,
-    /// The rule is checked at each delivery, or only once a second.
+    /// The rule is checked at each delivery, or only once a second while the reader is within its limit.
     is_checked_at_delivery: bool,
 }
 
@@ -124,11 +124,12 @@ impl Scenario {
         self
     }
 
-    /// Returns the unread bytes at the disconnect, if there is one within `step_count`.
+    /// Returns the unread bytes at the disconnect or one step before it, if there is one within `step_count`.
     fn run_until_disconnect(&self, step_count: u64) -> Option<u64> {
         let mut clock = DeliveryClock::default();
         let (mut lag, mut credit, mut stream) = (ReaderLag::new(clock), ViewCredit::default(), Stream::default());
         let (mut delivered_steps, mut taken_bytes, mut delay_end, mut view_delay_end) = (0, 0, 0, 0);
+        let mut previous_unread_bytes = 0;
         for step in 0..step_count {
             if self.pauses.measure_age(step).is_some() {
                 clock.paused_time += STEP;
@@ -156,8 +157,12 @@ impl Scenario {
             stream.read_events(self.reader_bytes_per_step, delivered_bytes);
             let read_ahead_bytes = if step % self.read_ahead_interval == 0 { self.read_ahead_bytes } else { 0 };
             taken_bytes = (stream.read_bytes + read_ahead_bytes).clamp(taken_bytes, delivered_bytes);
-            if self.is_checked_at_delivery || clock.running_time.subsec_millis() == 0 {
-                let unread_bytes = delivered_bytes - taken_bytes;
+            let unread_bytes = delivered_bytes - taken_bytes;
+            let max_unread_bytes = unread_bytes.max(std::mem::replace(&mut previous_unread_bytes, unread_bytes));
+            if self.is_checked_at_delivery
+                || max_unread_bytes > self.limit_bytes
+                || clock.running_time.subsec_millis() == 0
+            {
                 let backlog = Backlog {
                     delivered_bytes,
                     unread_bytes,
@@ -167,7 +172,7 @@ impl Scenario {
                 };
                 match check_reader_lag(lag, clock, backlog) {
                     Ok(next_lag) => lag = next_lag,
-                    Err(SlowReader) => return Some(unread_bytes),
+                    Err(SlowReader) => return Some(max_unread_bytes),
                 }
                 credit = lag.get_credit();
             }

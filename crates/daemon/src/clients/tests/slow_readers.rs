@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ordercast::{Error, Transport};
 use ordercast_core::status::{Event, RemovalReason, State, SuspensionReason};
-use ordercast_wire::event::{Member, Members, View, ViewCause};
+use ordercast_wire::event::{Member, Members, NoticeReason, View, ViewCause};
 
 use super::fixture::*;
 use crate::clients::ClientLimits;
@@ -167,6 +167,34 @@ fn report_that_follows_the_first_delayed_events_covers_them() {
         fixture.run_iterations(SECOND * 9 / 10);
         fixture.clients.report_send_delay(ORIGIN_NAME, 7 * SECOND);
         assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 7, "transport = {transport}");
+    }
+}
+
+/// Bug 2201. The limit is 256 KiB. The reader stalls behind a burst, and then takes everything at once.
+#[test]
+fn stalled_reader_gets_a_backlog_that_overflows_only_after_a_delay() {
+    for transport in TRANSPORTS {
+        for (burst_bytes, stall_ms, delay_ms, is_disconnect_expected) in
+            [(3 * MIB, 200, 0, true), (MIB, 200, 0, false), (3 * MIB, 0, 0, false), (3 * MIB, 200, 1000, false)]
+        {
+            println!("{transport}, burst_bytes = {burst_bytes}, stall_ms = {stall_ms}, delay_ms = {delay_ms}");
+            let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 1);
+            fixture.deliver_messages(&mut readers, 40_000, burst_bytes);
+            fixture.run_iterations(Duration::from_millis(stall_ms));
+            fixture.clients.report_send_delay(ORIGIN_NAME, Duration::from_millis(delay_ms));
+            let result = (0..50).try_for_each(|_| {
+                let result = readers[0].receive_messages(u64::MAX);
+                fixture.run_iterations(Duration::from_millis(2));
+                result
+            });
+            if is_disconnect_expected {
+                assert!(matches!(result, Err(Error::Disconnected(NoticeReason::SlowReader))), "{result:?}");
+                assert!(readers[0].received_count as usize * 40_000 <= MIB);
+            } else {
+                assert_eq!(readers[0].received_count, readers[0].delivered_count, "{result:?}");
+            }
+        }
     }
 }
 
