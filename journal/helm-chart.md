@@ -23,6 +23,7 @@ There was no way to deploy to Kubernetes, and CI has neither a container engine 
 | --- | --- |
 | `publishNotReadyAddresses: false` | No cluster within 60 s |
 | `podManagementPolicy: OrderedReady` | No cluster within 60 s |
+| 16 nodes with the default `replica_count`, and no clients | All 16 non-voters became followers, and the generation survived |
 | Every DNS record 30 s late, with the default `minReadySeconds`, and no clients | The cold start took 36 s. Each replaced pod was ready within about 1 s, and the generation survived |
 
 Wrong guess: that an update always replaces one non-voter at a time. One that follows the installation within `minReadySeconds` replaced all three at once, because none counted as available.

@@ -43,6 +43,7 @@ class ChartCheck:
         subprocess.run(
             [self.image.root / "usr/bin/ordercast", "keygen", self.key_path], check=True, capture_output=True
         )
+        self.sent_count = 0
 
     def run_upgrade(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         values = [f"--set-file=key={self.key_path}", "--set=voters.minReadySeconds=2,nonVoters.minReadySeconds=2"]
@@ -130,6 +131,13 @@ class ChartCheck:
         self.api.send_request("POST", f"{NAMESPACE_PATH}/pods", {"metadata": {"name": name}, "spec": spec})
         return wait_until(f"the pod {name}", lambda: (pod := self.nodes.find_pod(name)) and pod.is_ready and pod)
 
+    def send_lines(self, sender: Pod, is_done: threading.Event) -> None:
+        with sender.process.stdin as pipe:
+            while not is_done.wait(0.005):
+                pipe.write(b"%d\n" % self.sent_count)
+                pipe.flush()
+                self.sent_count += 1
+
     def replace_crashed_pod(self, node_name: str) -> None:
         [pod] = [
             pod for pod in self.list_daemon_pods() if "-non-voter" in pod.name and pod.spec["nodeName"] == node_name
@@ -139,14 +147,27 @@ class ChartCheck:
         pod.is_deleted.set()
         self.wait_for_replacement([])
 
-    def check_generation_survives_an_update_and_a_crash(self) -> None:
+    def check_clients_survive_an_update_and_a_crash(self) -> None:
+        listener = self.start_client("listener", "node-0", "listen", "--reconnect", "--json", "group")
+        output_path = listener.directory / "stdout"
+        wait_until("the listener's join", output_path.read_text)
+        sender, is_done = self.start_client("sender", "node-1", "send", "--reconnect", "group"), threading.Event()
+        threading.Thread(target=self.send_lines, args=(sender, is_done), daemon=True).start()
         [generation] = {status["generation"] for status in self.list_statuses()}
         # With this timeout, only the proof of its predecessor's end admits the replacement of the crashed pod.
         self.deploy_settings("removal_timeout_ms = 600000")
         self.replace_crashed_pod("node-0")
+        is_done.set()
+        assert sender.process.wait() == 0
+
+        def list_payloads() -> list[int]:
+            events = map(json.loads, output_path.read_text().split("\n")[:-1])
+            return [int(event["payload"]) for event in events if event["type"] == "message"]
+
+        wait_until("the last message", lambda: self.sent_count - 1 in list_payloads())
+        assert list_payloads() == list(range(self.sent_count)), "the listener has missed or repeated a message"
+        assert '"is_replayed":true' in output_path.read_text().replace(" ", ""), "no message was replayed"
         assert {status["generation"] for status in self.list_statuses()} == {generation}
-        listener = self.start_client("listener", "node-0", "listen", "group")
-        wait_until("the listener's join", (listener.directory / "stdout").read_text)
 
     def check_fixed_voter_count(self) -> None:
         assert_failure(self.run_upgrade("--set=voters.count=7"), f"expected {VOTER_COUNT}")
