@@ -120,3 +120,12 @@ A reviewer who wrote none of them (a model) read each change against 14315720, a
 
 Two tests failed on f6e09a69, and pass again only because later changes gave their seeds another course. Neither cause is known: [regression seed 91019798](bug-902-failing-seeds.md), and seed 7 of
 `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue`, whose client was disconnected. `flood_of_1_mib_messages_at_most_doubles_the_p99` passes by 1%.
+
+## Tests of the monitoring
+
+Both failed once on an overloaded machine. These changes have had no review.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `failures_of_a_minority_and_of_a_majority_show` | It selected a ring member that a respread then replaced, so it killed no majority | It runs `ordercast wait` before the selection |
+| `hosts_ranks_the_ring_member_that_pauses_first` | The first table with the paused host on top showed 150 ms for a pause of 500 ms, probably because a stall omits the time before the next deadline | It repeats the pause until one table has that host on top and over 250 ms |

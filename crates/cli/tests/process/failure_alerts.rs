@@ -171,6 +171,8 @@ fn failures_of_a_minority_and_of_a_majority_show() {
     failed_indices.push(stopped_index);
     restart_daemons(&mut cluster, &failed_indices);
 
+    // A formed ring can still exchange a member to spread over the addresses.
+    (0..7).for_each(|index| _ = cluster.run_command(index, &["wait", "--daemons", "7"], b""));
     let members = select_daemons(&cluster, Role::RingMember, 2, &[]);
     let leaf_index = select_daemons(&cluster, Role::Leaf, 1, &[])[0];
     let _member = connect_member(&cluster, leaf_index, "member");
