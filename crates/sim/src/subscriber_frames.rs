@@ -7,7 +7,7 @@ use ordercast_wire::cursor::Cursor;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::request::{Content, Request};
 use ordercast_wire::session::get_frame_cost_bytes;
-use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent, SubscriptionRequest};
+use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent, SubscriptionRequest, Target};
 
 use crate::clients::Clients;
 use crate::payload::read_send_index;
@@ -156,7 +156,8 @@ impl Clients {
             SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(connection.key, *prefix, cost_bytes),
             SubscriptionRequest::Subscribe { start, targets } => {
                 let refusals = node.subscribe_targets(connection.key, *start, targets, cost_bytes);
-                for (group, _) in refusals.expect("the start is valid") {
+                for (target, _) in refusals.expect("the start is valid") {
+                    let Target::Group(group) = target else { panic!("c{index} has too many prefixes") };
                     self.recorder.record_join_refusal(connection.handle, now.0, group);
                 }
             }

@@ -90,6 +90,10 @@ fn prefixes_beyond_the_limits_are_refused() {
     let mut events = session.read_events(4096 - 31);
     events.retain(|event| event != "subscribed b");
     assert_eq!(events, ["membership_limit b*"]);
+    let shards = (0..4097).map(|shard_index| Target::Prefix(Prefix { prefix: "c", shard_index, shard_count: 5000 }));
+    let mut session = Session::connect(&daemon);
+    session.subscribe_targets(Start::Oldest, &Vec::from_iter(shards));
+    assert_eq!(session.read_events(2), ["membership_limit c*", "subscribed c"]);
 }
 
 #[test]

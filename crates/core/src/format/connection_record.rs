@@ -6,6 +6,8 @@ use crate::format::prefix_table::OwnedPrefix;
 
 /// A SUBSCRIBE with more targets takes several records, so that none delays the log for more than about 3 ms.
 pub(crate) const MAX_TARGETS_PER_RECORD: usize = 1024;
+/// Bounds the time of a disconnect, and the memory of a replay.
+pub(crate) const MAX_PREFIXES_PER_CONNECTION: usize = 4096;
 
 /// What follows the `Member` in a [`RecordType::Connection`](crate::format::record::RecordType::Connection) record.
 #[derive(Debug, Serialize, Deserialize)]

@@ -33,14 +33,14 @@ impl Node {
         self.lifecycle.clients.find_connection(predecessor.connection_id)?.client
     }
 
-    /// Queues a SUBSCRIBE, and returns the groups that it omits from that.
+    /// Queues a SUBSCRIBE, and returns the targets that it omits from that.
     pub fn subscribe_targets<'a>(
         &mut self,
         client: ClientKey,
         start: Start,
         targets: &[Target<'a>],
         cost_bytes: usize,
-    ) -> Result<Vec<(&'a str, JoinRefusal)>, ResumptionError> {
+    ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
         let delivery = match &self.lifecycle.phase {
             Phase::Participating(participant) => Some(&participant.delivery),
             _ => None,

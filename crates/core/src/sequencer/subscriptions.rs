@@ -10,7 +10,7 @@ use super::Sequencer;
 use super::groups::ConnectionKey;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::digest::Digest;
-use crate::format::connection_record::{ConnectionItem, ConnectionRecord};
+use crate::format::connection_record::{ConnectionItem, ConnectionRecord, MAX_PREFIXES_PER_CONNECTION};
 use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::item::CONNECTION_ITEM;
 use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
@@ -18,8 +18,6 @@ use crate::format::routing::Route;
 
 /// Bounds the size of a snapshot.
 const MAX_SUBSCRIPTION_COUNT: usize = 65_536;
-/// Bounds the time of a disconnect.
-const MAX_CONNECTION_SUBSCRIPTION_COUNT: usize = 4096;
 /// The values of `shard_count` for one text. Each takes one more lookup for a message that has the prefix.
 const MAX_SHARDING_COUNT: usize = 32;
 
@@ -77,7 +75,7 @@ impl Subscriptions {
         let prefixes = self.prefixes_by_connection.get(&key);
         prefixes.is_some_and(|prefixes| prefixes.contains(prefix))
             || (self.subscription_count < MAX_SUBSCRIPTION_COUNT
-                && prefixes.map_or(0, BTreeSet::len) < MAX_CONNECTION_SUBSCRIPTION_COUNT
+                && prefixes.map_or(0, BTreeSet::len) < MAX_PREFIXES_PER_CONNECTION
                 && self.table.count_other_shardings(prefix) < MAX_SHARDING_COUNT)
     }
 

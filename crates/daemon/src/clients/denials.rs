@@ -105,8 +105,12 @@ impl Clients {
     pub(super) fn deny_subscription(&mut self, key: ClientKey, prefix: Prefix) {
         self.log_denial(key, "subscription", prefix.prefix);
         self.counters.denied_join_count += 1;
+        self.refuse_subscription(key, prefix, JoinRefusal::AccessDenied);
+    }
+
+    pub(super) fn refuse_subscription(&mut self, key: ClientKey, prefix: Prefix, reason: JoinRefusal) {
         let mut frame = Vec::new();
-        SubscriptionEvent::SubscriptionRefused { reason: JoinRefusal::AccessDenied, prefix }.write(&mut frame);
+        SubscriptionEvent::SubscriptionRefused { reason, prefix }.write(&mut frame);
         self.deliver_frame(key, &frame);
     }
 

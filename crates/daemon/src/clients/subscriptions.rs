@@ -147,8 +147,11 @@ impl Clients {
                 let group_count = targets.iter().filter(|target| matches!(target, Target::Group(_))).count();
                 let subscribed_count = &mut self.connections[key].receive_queue.subscribed_group_count;
                 *subscribed_count = (group_count as u32).max(*subscribed_count);
-                for (group, reason) in node.subscribe_targets(key, start, &targets, cost_bytes)? {
-                    self.refuse_join(key, group, reason);
+                for (target, reason) in node.subscribe_targets(key, start, &targets, cost_bytes)? {
+                    match target {
+                        Target::Group(group) => self.refuse_join(key, group, reason),
+                        Target::Prefix(prefix) => self.refuse_subscription(key, prefix, reason),
+                    }
                 }
                 for target in denied_targets {
                     match target {

@@ -7,7 +7,6 @@
 //!
 //! Invariant: the client has every event up to `position`, and none after that. So any end leaves no gap.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ordercast_wire::Reader;
@@ -81,8 +80,6 @@ impl Replay {
                 Target::Prefix(prefix) => prefixes.push(OwnedPrefix::from(prefix)),
             }
         }
-        let mut seen_prefixes = BTreeSet::new();
-        prefixes.retain(|prefix| seen_prefixes.insert(prefix.clone()));
         Self {
             client,
             start,
@@ -200,8 +197,12 @@ impl Replay {
     fn poll_join(&mut self, context: &mut Context, clients: &mut Clients, live_position: u64, limit_bytes: usize) {
         let has_advanced = self.last_advance.take_if(|(positions, _)| *positions != self.positions).is_some();
         let (_, advanced_at) = *self.last_advance.get_or_insert((self.positions, context.now));
-        let timeout =
-            if clients.has_requests_behind_join(self.client) { BLOCKING_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        let timeout = match clients.has_requests_behind_join(self.client) {
+            false => STALL_TIMEOUT,
+            // Those requests must not make the daemon refuse the sends of other clients.
+            true if clients.get_fair_share(context.config.tuning.send_buffer_bytes, 0).is_some() => Duration::ZERO,
+            true => BLOCKING_STALL_TIMEOUT,
+        };
         if self.phase == Phase::Failed
             || context.now - advanced_at >= timeout
             || self.is_nearly_current(live_position, limit_bytes)

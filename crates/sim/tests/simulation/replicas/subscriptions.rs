@@ -133,6 +133,31 @@ fn send_behind_a_stalled_replay_is_ordered_after_one_second() {
     cluster.finish_run();
 }
 
+#[test]
+fn sends_behind_a_replay_do_not_keep_the_send_buffer_full() {
+    let mut cluster = ReplicaCluster::start_default();
+    let cursor = obtain_cursor(&mut cluster, 50 * MILLISECOND);
+    send_for(&mut cluster, SECOND);
+    let reader = add_subscriber(&mut cluster, "reader", Start::After(cursor), Target::Group(GROUP));
+    cluster.simulation.cluster.set_replay_pace(reader.connection, RECEIVE_LIMIT_BYTES, 500_000);
+    cluster.run_for(100 * MILLISECOND);
+    while cluster.simulation.cluster.send_message(reader.connection, Service::Agreed, &["other"], 10_000) {}
+    let wait = cluster.wait_until_ordered(reader);
+    assert!(wait < SECOND, "the sends were confirmed after {wait:?}");
+    cluster.finish_run();
+}
+
+#[test]
+fn position_query_of_an_idle_subscriber_is_no_discarded_request() {
+    let mut cluster = ReplicaCluster::start_default();
+    let subscriber = add_subscriber(&mut cluster, "subscriber", Start::Now, ALL_GROUPS);
+    cluster.wait_until_ordered(subscriber);
+    cluster.inject_fault(Fault::Partition(vec![subscriber.host]));
+    cluster.simulation.wait_until("the notice", 20 * SECOND, |each| !each.is_open(subscriber.connection));
+    assert_eq!(cluster.get_counters(subscriber.host).discarded_request_count, 0);
+    cluster.finish_run();
+}
+
 /// With five hosts and no safe message, no item reaches a daemon whose groups are quiet.
 #[test]
 fn cursor_of_a_quiet_group_outlasts_the_history() {

@@ -2,6 +2,7 @@
 //!
 //! A record that completes no request of the client has the cost 0, and the client sees no confirmation of it.
 
+use hashbrown::HashSet;
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::session::JoinRefusal;
@@ -10,7 +11,9 @@ use ordercast_wire::subscription::{Prefix, Start, Target};
 use super::{Clients, OrderedRequest, RequestHeader};
 use crate::clients::delivery::Delivery;
 use crate::clients::subscribers::Replay;
-use crate::format::connection_record::{ConnectionRecord, MAX_TARGETS_PER_RECORD, RequestCounts};
+use crate::format::connection_record::{
+    ConnectionRecord, MAX_PREFIXES_PER_CONNECTION, MAX_TARGETS_PER_RECORD, RequestCounts,
+};
 use crate::format::datagram::append_encoded;
 use crate::format::record::RecordType;
 use crate::{ClientKey, Config, Output, ResumptionFailure};
@@ -151,6 +154,21 @@ impl Clients {
             })
     }
 
+    /// Counts those of [`Self::count_unconfirmed_requests`] that complete no request of a client.
+    pub(super) fn count_costless_records(&self) -> usize {
+        let headers = self.connections.values().flat_map(|connection| {
+            connection
+                .submitted
+                .iter()
+                .map(|(_, header)| header)
+                .chain(connection.held.iter().map(|(header, _)| header))
+        });
+        let costs =
+            headers.map(|header| header.cost_bytes).chain(self.round_requests.iter().map(|each| each.cost_bytes));
+        let costs = costs.chain(self.withheld_confirmations.iter().map(|&(_, _, cost_bytes)| cost_bytes));
+        costs.filter(|&cost_bytes| cost_bytes == 0).count()
+    }
+
     pub fn unsubscribe_prefix(&mut self, client: ClientKey, prefix: Prefix, cost_bytes: usize) {
         let Some(connection_id) = self.find_connection_id(client) else { return };
         self.queue_record(connection_id, self.build_header(cost_bytes), &ConnectionRecord::Unsubscribe(prefix.into()));
@@ -163,7 +181,7 @@ impl Clients {
         client: ClientKey,
         (start, targets): (Start, &[Target<'a>]),
         cost_bytes: usize,
-    ) -> Result<Vec<(&'a str, JoinRefusal)>, ResumptionError> {
+    ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
         let Some(connection_id) = self.find_connection_id(client) else { return Ok(Vec::new()) };
         let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
         if std::mem::replace(&mut connection.has_joined, true) && start != Start::Now {
@@ -171,21 +189,24 @@ impl Clients {
         }
         let (mut accepted_targets, mut refusals) = (Vec::new(), Vec::new());
         let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
-        for &target in targets {
-            if let Target::Group(group) = target {
-                if group.starts_with(DIRECT_ADDRESS_PREFIX) {
-                    refusals.push((group, JoinRefusal::InvalidGroupName));
-                    continue;
-                } else if membership_count + self.pending_join_count >= config.tuning.max_membership_count
-                    && !connection.is_joined(connection_id, group, delivery)
-                {
-                    refusals.push((group, JoinRefusal::MembershipLimit));
-                    continue;
+        let (mut seen_targets, mut prefix_count) = (HashSet::new(), 0);
+        for &target in targets.iter().filter(|&&target| seen_targets.insert(target)) {
+            let is_at_limit = membership_count + self.pending_join_count >= config.tuning.max_membership_count;
+            match target {
+                Target::Group(group) if group.starts_with(DIRECT_ADDRESS_PREFIX) => {
+                    refusals.push((target, JoinRefusal::InvalidGroupName))
                 }
-                self.pending_join_count += 1;
-                connection.changes.get_or_insert_default().add_change(group, true);
+                Target::Group(group) if !is_at_limit || connection.is_joined(connection_id, group, delivery) => {
+                    self.pending_join_count += 1;
+                    connection.changes.get_or_insert_default().add_change(group, true);
+                    accepted_targets.push(target);
+                }
+                Target::Prefix(_) if prefix_count < MAX_PREFIXES_PER_CONNECTION => {
+                    prefix_count += 1;
+                    accepted_targets.push(target);
+                }
+                _ => refusals.push((target, JoinRefusal::MembershipLimit)),
             }
-            accepted_targets.push(target);
         }
         // A stop does not wait for a replay.
         let awaits_replay = start != Start::Now && !self.is_stopping;
