@@ -87,6 +87,20 @@ async def time_exchange(connection: Any, group: str, payload_bytes: int, batch_s
     return perf_counter() - start_time
 
 
+async def send_messages(connection: Any, group: str, payload_bytes: int, count: int) -> None:
+    is_async, payload = inspect.iscoroutinefunction(connection.send), b"x" * payload_bytes
+    for _ in range(count):
+        result = connection.send(group, payload, timeout=None)
+        if is_async:
+            await result
+
+
+async def receive_messages(connection: Any, count: int) -> None:
+    is_async = inspect.iscoroutinefunction(connection.receive)
+    while count:
+        count -= type(await connection.receive() if is_async else connection.receive()) is ordercast.Message
+
+
 async def run_commands(connect: Any, reconnecting_class: Any) -> None:
     connection: Any = None
     for line in sys.stdin:
@@ -107,8 +121,8 @@ async def run_commands(connect: Any, reconnecting_class: Any) -> None:
                 result = connection.member
             elif command == "open":
                 connection, result = reconnecting_class(**arguments), None
-            elif command == "time_exchange":
-                result = await time_exchange(connection, **arguments)
+            elif command in ("time_exchange", "send_messages", "receive_messages"):
+                result = await globals()[command](connection, **arguments)
             elif command == "close":
                 result = await resolve_result(getattr(connection, "aclose", connection.close)(**arguments))
             else:

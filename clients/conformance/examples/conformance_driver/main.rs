@@ -16,6 +16,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
 
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(60);
+
 #[derive(Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
 enum Command {
@@ -60,6 +62,14 @@ enum Command {
         name: String,
     },
     TimeExchange(Exchange),
+    SendMessages {
+        group: String,
+        payload_bytes: usize,
+        count: usize,
+    },
+    ReceiveMessages {
+        count: usize,
+    },
     Close {
         timeout: f64,
     },
@@ -139,7 +149,7 @@ fn time_exchange<C, S, R>(
     send_message: impl Fn(&mut C, &[String], &[u8], Duration) -> Result<S, Error>,
     receive_event: impl Fn(&mut C, Duration) -> Result<R, Error>,
 ) -> Result<Value, Error> {
-    let (groups, payload, timeout) = ([exchange.group], vec![0; exchange.payload_bytes], Duration::from_secs(60));
+    let (groups, payload, timeout) = ([exchange.group], vec![0; exchange.payload_bytes], MEASUREMENT_TIMEOUT);
     let start = Instant::now();
     for _ in 0..exchange.batch_count {
         (0..exchange.batch_size).try_for_each(|_| send_message(client, &groups, &payload, timeout).map(drop))?;
@@ -342,6 +352,15 @@ fn run_command<'a>(
         }
         Command::GetMembers { group } => {
             return Ok(json!(client.get_connection().get_members(&group).map(format_members)));
+        }
+        Command::SendMessages { group, payload_bytes, count } => {
+            let (groups, payload) = ([group], vec![b'x'; payload_bytes]);
+            (0..count).try_for_each(|_| client.send_message(Service::Agreed, &groups, &payload, MEASUREMENT_TIMEOUT))?
+        }
+        Command::ReceiveMessages { mut count } => {
+            while count > 0 {
+                count -= usize::from(matches!(client.receive_event(MEASUREMENT_TIMEOUT)?, Event::Message(_)));
+            }
         }
         Command::TimeExchange(exchange) => {
             return time_exchange(

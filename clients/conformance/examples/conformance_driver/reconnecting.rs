@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ordercast::{
-    AsyncReconnectingConnection, ConnectOptions, Error, ReconnectingConnection, ReconnectingEvent, Service,
+    AsyncReconnectingConnection, ConnectOptions, Error, Event, ReconnectingConnection, ReconnectingEvent, Service,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::{Command, format_error, format_event, format_members, run_future, time_exchange};
+use crate::{Command, MEASUREMENT_TIMEOUT, format_error, format_event, format_members, run_future, time_exchange};
 
 pub enum ReconnectingClient<'a> {
     Blocking(ReconnectingConnection),
@@ -49,6 +49,18 @@ impl<'a> ReconnectingClient<'a> {
                 Self::Blocking(connection) => connection.flush(Some(convert_seconds(timeout)))?,
                 Self::Tokio(connection, runtime) => run_future(runtime, convert_seconds(timeout), connection.flush())?,
             },
+            Command::SendMessages { group, payload_bytes, count } => {
+                let (groups, payload) = ([group], vec![b'x'; payload_bytes]);
+                for _ in 0..count {
+                    self.send_message(Service::Agreed, &groups, &payload, MEASUREMENT_TIMEOUT)?;
+                }
+            }
+            Command::ReceiveMessages { mut count } => {
+                while count > 0 {
+                    let event = self.receive_event(MEASUREMENT_TIMEOUT)?;
+                    count -= usize::from(matches!(event, ReconnectingEvent::Received(Event::Message(_))));
+                }
+            }
             Command::TimeExchange(exchange) => {
                 return time_exchange(
                     self,

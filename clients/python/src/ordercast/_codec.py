@@ -262,7 +262,9 @@ def decode_messages(data: bytes, offset: int, generation: int, messages: list[Me
     size, prefix_bytes, unpack_prefix = len(data), _MESSAGE_PREFIX.size, _MESSAGE_PREFIX.unpack_from
     append, create = messages.append, tuple.__new__
     expected_type = data[offset + LENGTH_BYTES]
-    is_replayed = expected_type == REPLAYED
+    # The messages share one dictionary, because one for each adds a quarter to the time.
+    attributes = {"generation": generation, "is_replayed": expected_type == REPLAYED}
+    set_attributes = vars(Message)["__dict__"].__set__
     while offset + prefix_bytes <= size:
         length, frame_type, position, name_bytes = unpack_prefix(data, offset)
         end = offset + LENGTH_BYTES + length
@@ -279,9 +281,7 @@ def decode_messages(data: bytes, offset: int, generation: int, messages: list[Me
         service, groups = _decode_destination(data[content_start:payload_start])
         sender = _decode_sender(data[offset + _SENDER_OFFSET : content_start])
         message = create(Message, (position, sender, service, groups, data[payload_start:end]))
-        message.generation = generation
-        if is_replayed:
-            message.is_replayed = True
+        set_attributes(message, attributes)
         append(message)
         offset = end
     return offset

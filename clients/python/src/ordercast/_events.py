@@ -159,6 +159,9 @@ class Message(_MessageFields):
     is_replayed = False
     """Whether it comes from the history."""
 
+    def __setattr__(self, name: str, value: object) -> None:
+        raise AttributeError(f"cannot set {name!r}, because a Message is immutable")
+
     @property
     def cursor(self) -> Cursor:
         return Cursor(self.generation, self.position)

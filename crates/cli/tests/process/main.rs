@@ -19,6 +19,7 @@ mod messaging;
 mod monitoring;
 mod network_changes;
 mod reloads;
+mod resumption;
 mod send_arguments;
 mod send_waits;
 mod service_faults;
