@@ -193,15 +193,14 @@ impl SlowReplicaDetector {
                 let min_duration = match () {
                     _ if is_lossy || is_bottleneck => Duration::ZERO,
                     _ if is_marginal => marginal_duration,
-                    // Its next window of pings shows whether the burst has ended, or the loss of its leaves has sufficed.
-                    _ if may_be_burst
-                        || (is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2) =>
-                    {
+                    // It first loses its leaves, and its next window of pings shows whether that has sufficed.
+                    _ if is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
                         context.get_duration(Timeouts::PING_WINDOW) * 3 / 2
                     }
                     _ => Duration::ZERO,
                 };
-                report.is_slow = report.excess_since.is_some_and(|since| context.now - since >= min_duration)
+                let has_lasted = report.excess_since.is_some_and(|since| context.now - since >= min_duration);
+                report.is_slow = (has_lasted && (report.needs_relief || is_lossy || is_bottleneck))
                     || (was_slow && score > threshold / 2);
                 if report.is_slow && !was_slow {
                     let daemon = sequencer.get_daemon(slot).identity.name.clone();
