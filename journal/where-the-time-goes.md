@@ -70,3 +70,7 @@ At 70,000 sends/s, `perf` put half of the daemon's time in the kernel. No functi
 | Every daemon at nice -15 | 23 / 67, 23 / 97, 22 / 66 | 69 / 210, 61 / 168, 64 / 183 | 0.21 to 0.23 |
 
 **Wrong guess.** Neither setting shortens the waits for a core. The higher priority won all three pairs, but those runs also had half the steal time, and the latency of all runs follows their steal time: from 62 ms at 0.07 cores to 257 at 0.22.
+
+## After the changes of the feeds and the batches
+
+**Question.** Do the changes hold on 400 hosts, where the model cannot judge fewer wake-ups? Do 180,000 sends/s hold, and how long are the waits in checked runs with faults, with a failed zone and with weak uplinks?
