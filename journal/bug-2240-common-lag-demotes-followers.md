@@ -8,3 +8,5 @@ They were among the best hosts, and their failure counts then kept them from bei
 **Fix.** The excuse lasts for 1 s, as it does for a leaf. `lag_of_all_followers_demotes_none_after_a_late_report_or_a_reformation` demoted all 9 followers without it.
 
 **Wrong guess:** that idle paths caused those demotions. The joins use only the feeds and the streams, which are never idle.
+
+**A second cause,** which that test found once a change of timing made a leaf the crashed member's successor: the member's followers were all assigned to the successor, whose log began after their next entry. They now prefer a member that was a replica before their stall.

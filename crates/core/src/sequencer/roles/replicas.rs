@@ -164,7 +164,7 @@ impl Sequencer {
             };
             let rank_relay =
                 |relay| rank_feeder(get_incarnation(self, relay), count_fed(self, relay), max_relayed_count);
-            // A relay that is younger than the stall of this follower lacks its next entry, and another orphan is as late.
+            // A feeder that is younger than the stall of this follower lacks its next entry, and another orphan is as late.
             let is_orphan =
                 self.get_daemon(slot).feed.is_some() && feeder.is_none_or(|each| !self.replicas.all.contains(each));
             let can_resume = |relay: Slot| {
@@ -177,8 +177,10 @@ impl Sequencer {
                 .min_by_key(|&relay| rank_relay(relay))
                 .filter(|_| count_fed(self, slot) == 0);
             let has_near_member = members.iter().any(|&(member, _)| is_near(member));
-            let Some((member, fed)) =
-                members.iter_mut().min_by_key(|(member, fed)| rank_feeder(*member, fed.len(), max_feed_count))
+            let rank_member = |member, feed_count| {
+                (!self.find_slot(member).is_none_or(can_resume), rank_feeder(member, feed_count, max_feed_count))
+            };
+            let Some((member, fed)) = members.iter_mut().min_by_key(|(member, fed)| rank_member(*member, fed.len()))
             else {
                 break;
             };
