@@ -116,6 +116,21 @@ fn roles_follow_the_speeds_under_load_and_then_stay() {
     assert!(list_demoted_hosts(&outcome).iter().all(|host| slow_hosts.contains(host)));
 }
 
+/// Each exchange raises the required gain, so a factor of 2 moves only a part of the roles at once.
+#[test]
+fn member_and_followers_with_half_the_speed_lose_their_roles_under_load() {
+    let simulation = start_cluster(build_parameters(HOST_COUNT), |_| true);
+    let mut loaded = LoadedCluster::load_simulation(simulation, build_workload(100));
+    let cluster = &mut loaded.simulation.cluster;
+    let slow_hosts = [&loaded.ring[1..2], &cluster.list_hosts_with_role(Role::Replica)[..4]].concat();
+    slow_hosts.iter().for_each(|&host| cluster.reference_times[host] = 2 * FAST_TIME);
+    wait_until_replicas_match(&mut loaded.simulation, 30 * SECOND, |host| !slow_hosts.contains(&host));
+    let outcome = loaded.finish_run();
+    outcome.assert_only_affected(&[]);
+    outcome.assert_max_reformations(1);
+    assert_eq!(list_demoted_hosts(&outcome), BTreeSet::from_iter(slow_hosts[1..].to_vec()));
+}
+
 /// Another third of the hosts is 1.6 times as fast as the others in each period.
 #[test]
 fn exchanges_subside_if_the_speeds_keep_changing() {
