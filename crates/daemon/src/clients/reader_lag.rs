@@ -56,11 +56,14 @@ pub struct ViewCredit {
     view_count: u64,
     paired_event_count: u64,
     byte_count: u64,
+    /// The size of the events after the last view.
+    later_bytes: u64,
 }
 
 impl ViewCredit {
     #[inline]
     pub fn record_event(&mut self, event_bytes: u64, is_state_view: bool) {
+        self.later_bytes = if is_state_view { 0 } else { self.later_bytes + event_bytes };
         if is_state_view {
             self.view_count += 1;
             self.byte_count += event_bytes;
@@ -101,7 +104,7 @@ pub struct ReaderLag {
     credit: ViewCredit,
     taken_bytes: u64,
     has_overflowed: bool,
-    /// Whether the reader has taken an awaiting event since the credit began. A stalled reader gets no credit.
+    /// Whether the reader has taken an awaiting event or all views since the credit began. A stalled reader gets no credit.
     has_read: bool,
     /// How long events have waited for the reader since it last took one.
     stall_time: Duration,
@@ -162,6 +165,8 @@ pub fn check_reader_lag(mut lag: ReaderLag, clock: DeliveryClock, backlog: Backl
         lag.has_read &= lag.credit.view_count > 0;
         lag.extended_at = clock.running_time;
     }
+    // A library that reads ahead can take every view before one has awaited it.
+    lag.has_read |= backlog.unread_bytes <= backlog.credit.later_bytes;
     lag.credit = backlog.credit;
     lag.taken_bytes = taken_bytes;
     // A library that has read ahead takes nothing until its application has caught up, so one short wait shows little.

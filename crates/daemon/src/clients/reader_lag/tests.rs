@@ -219,9 +219,16 @@ fn reader_with_exactly_the_rate_of_its_groups_and_a_read_ahead_stays_through_pau
 
 /// Bug 2152: the library takes all views before the next check, and then nothing for 16 s.
 #[test]
-#[should_panic(expected = "the reader is disconnected")]
 fn faster_reader_that_takes_nothing_after_its_read_ahead_of_state_views_stays() {
     let scenario = Scenario::draw_scenario(19344, 105..=200).add_views(19344);
+    assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
+}
+
+/// Bug 2152: the library takes only a part of the views before the next check, and then nothing for 7 s.
+#[test]
+#[should_panic(expected = "the reader is disconnected")]
+fn faster_reader_that_takes_nothing_after_a_partial_read_ahead_of_state_views_stays() {
+    let scenario = Scenario::draw_scenario(29116, 105..=200).add_views(29116);
     assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
 }
 
