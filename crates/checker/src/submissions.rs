@@ -46,9 +46,10 @@ pub(crate) fn check_submissions(
     check_reconnects(history, findings);
 }
 
-/// Returns the time of the first delivery of any message that was sent after `time_ns`.
-fn find_next_delivery(history: &History, time_ns: u64) -> u64 {
-    let sends = history.sends.iter().flatten().filter(|send| send.send_ns > time_ns && send.get_position().is_some());
+/// Returns the time of the first delivery of any message that was sent after `time_ns`, or of a safe one.
+fn find_next_delivery(history: &History, time_ns: u64, is_safe_required: bool) -> u64 {
+    let sends = history.sends.iter().flatten().filter(|send| send.is_safe || !is_safe_required);
+    let sends = sends.filter(|send| send.send_ns > time_ns && send.get_position().is_some());
     sends.map(|send| send.first_delivery_ns.load(Relaxed)).min().unwrap_or(NEVER)
 }
 
@@ -175,9 +176,12 @@ impl<'a> Submissions<'a> {
             || removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
         // An outage that starts while the sends are in flight ends them one `removal_timeout` later.
         let deadline_ns = self.info.end_ns.saturating_add(scenario.recovery_timeout_ns + scenario.removal_timeout_ns);
+        // The later sends wait behind a safe one, whose release no agreed message of another sender shows.
+        let awaits_release = self.undelivered.first().is_some_and(|&(send_index, _)| sends[send_index].is_safe);
         let outage_deadline_ns = LazyCell::new(|| {
             let end_ns = self.info.end_ns;
-            let stall_end_ns = faults.find_recovery_end(end_ns).min(find_next_delivery(self.history, end_ns));
+            let stall_end_ns =
+                faults.find_recovery_end(end_ns).min(find_next_delivery(self.history, end_ns, awaits_release));
             deadline_ns.max(stall_end_ns.saturating_add(scenario.removal_timeout_ns))
         });
         let may_be_lost = |period: Range<u64>| {

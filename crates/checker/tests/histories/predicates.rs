@@ -296,6 +296,20 @@ define_tests! {
         model.start_fault(FaultKind::Pause, &[3]);
         model.end_fault(11 * SECOND_NS);
     });
+    rejects_safe_message_lost_at_client_exit_while_other_safe_ones_are_delivered("P4.6", |model, has_defect| {
+        let sender = model.open_connection(3);
+        model.submit_message(sender, Safe, &["a"], false);
+        model.submit_message(sender, Agreed, &["a"], false);
+        model.push_item(sender, Item::End(End::Closed));
+        let recovery_timeout_ns = model.scenario.recovery_timeout_ns;
+        model.time_ns += recovery_timeout_ns / 2;
+        model.start_fault(FaultKind::Pause, &[0]);
+        model.end_fault(recovery_timeout_ns / 4);
+        model.send_message(1, if has_defect { Safe } else { Agreed }, &["a"]);
+        model.time_ns += recovery_timeout_ns / 2;
+        model.start_fault(FaultKind::Pause, &[3]);
+        model.end_fault(11 * SECOND_NS);
+    });
     rejects_stop_notice_after_loss_in_partition("P4.6", |model, has_defect| {
         model.start_fault(FaultKind::Partition, &[0]);
         model.submit_message(0, Agreed, &["a"], false);
