@@ -23,7 +23,10 @@ The first version lacked that limit, so a series of unrelated faults could excus
 The histories `rejects_message_lost_at_client_exit_before_late_outage` and `rejects_message_lost_at_client_exit_while_others_are_delivered` have both sides of each limit.
 
 **It failed once more** during the changes of the data path. A member with a link of 80 Mbit/s left a client's sends unordered for 1.9 s while others were delivered, and then a partition ended the generation.
-The excuse does not cover that. Later commits changed the timing, and the seed passes again, but the cause of that wait was not found.
+**Wrong guess:** that the member starved its own origin. On f6e09a69, the first lost send was safe, and the others waited behind it, as they must.
+Four overloaded members and a series of faults had stopped the releases: no safe message that any client sent after 1.69 s was delivered. The messages that had ended the excuse were agreed ones of other connections.
+If the first lost send is safe, only a safe delivery now ends the excuse. With that change alone, the seed passes on f6e09a69.
+The history is `rejects_safe_message_lost_at_client_exit_while_other_safe_ones_are_delivered`.
 
 ## Seed 91001502
 

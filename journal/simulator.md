@@ -201,6 +201,19 @@ Each seed below passes on a later commit only because its course has changed. Ea
 | 8695392 on 1cb7496 | Leaves gave `no_quorum` although members of a ring with a quorum received their requests for another upstream | A member answers such a request, and the leaf then waits for its move or its removal | `leaf_that_reaches_a_ring_with_a_quorum_waits_for_its_removal` |
 | 24004694 on 2dd0c97 | A late datagram of a removed replica opened its link again, far beyond the receiver's window | Only a present or later term opens a link | `late_datagram_of_a_removed_replica_opens_no_link` |
 
+### The campaigns with exchanges of roles
+
+All hosts had equal scores, so no random run exchanged a role. From seed 100,000,000, each multiple of 3 now gives every host a speed that changes every 1 to 6 s, by a factor of up to 64. Lower seeds keep their course.
+
+| Seeds | Runs with a surplus follower | Failures |
+| --- | --- | --- |
+| 3,000 of all kinds | 184 | 0 |
+| 400 with faults of followers | 347 | 0 |
+| 600 with `--operations` | 24 | 1 |
+
+That one, 100000191, has no follower, and is a gap in the checker's excuses. Two of four daemons paused for 14 s, and the other two restarted. The paused ones then waited `removal_timeout` for their lost generation, as documented,
+and a client that connected meanwhile got `no_quorum`. `find_late_abandonment` excuses that only if another generation was founded during the pause, for which two hosts are too few. The excuse was not widened.
+
 ### The retention check
 
 It allowed 64 MiB beyond `retention_bytes`, and the largest excess in 15,000 seeds was under 6 MiB, so it could not fail. It now allows 16 MiB. The log, whose largest size was under 8 MiB, has its own limit of 56 MiB.

@@ -64,7 +64,7 @@ Without a fault, 0.2.0 disconnected a reader as soon as it exceeded its limit, w
 
 ## Cost
 
-- A stalled reader can exceed its limit by 1 s of its traffic, and by 6 s after any daemon's change of state. Those events are stored once, within the budget.
+- A stalled reader can exceed its limit by 1 s of its traffic, and by 6 s after any daemon's change of state. Without a delay, it [does not get](bug-2201-limit-does-not-bound-a-stalled-reader.md) that backlog. Those events are stored once, within the budget.
 - One origin's delay extends the allowed lag of every reader.
 - A reader that is exactly as fast as its groups keeps its catch-up in memory. Before, it was disconnected after 5 s.
 - An origin reports a delay of 10 s up to six times instead of twice.
