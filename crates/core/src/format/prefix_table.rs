@@ -4,6 +4,7 @@ use hashbrown::HashMap;
 use ordercast_wire::limits::{DAEMON_GROUP, DIRECT_ADDRESS_PREFIX};
 use ordercast_wire::subscription::Prefix;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::format::routing::GroupName;
 
@@ -30,12 +31,24 @@ impl OwnedPrefix {
 /// The shards of one text and one `shard_count`.
 struct Sharding<T> {
     shard_count: u32,
-    values_by_index: HashMap<u32, T>,
+    /// Ascending in the shard's index. A single value is inline, which saves a cache miss.
+    values: SmallVec<[(u32, T); 1]>,
+}
+
+impl<T> Sharding<T> {
+    /// Like a binary search, which is unnecessary if every shard has a value.
+    #[inline]
+    fn find_shard(&self, shard_index: u32) -> Result<usize, usize> {
+        match self.values.get(shard_index as usize) {
+            Some(&(index, _)) if index == shard_index => Ok(shard_index as usize),
+            _ => self.values.binary_search_by_key(&shard_index, |&(index, _)| index),
+        }
+    }
 }
 
 /// Maps prefixes to values. A match takes one lookup for each distinct length, however many prefixes have that length.
 pub(crate) struct PrefixTable<T> {
-    shardings_by_text: HashMap<GroupName, Vec<Sharding<T>>>,
+    shardings_by_text: HashMap<GroupName, SmallVec<[Sharding<T>; 1]>>,
     /// Each length of a text, ascending, with the number of texts that have it.
     text_counts: Vec<(usize, usize)>,
 }
@@ -64,14 +77,18 @@ impl<T: Default> PrefixTable<T> {
         let shardings = self.shardings_by_text.entry(text.into()).or_default();
         let had_text = !shardings.is_empty();
         let index = shardings.iter().position(|sharding| sharding.shard_count == shard_count).unwrap_or_else(|| {
-            shardings.push(Sharding { shard_count, values_by_index: HashMap::new() });
+            shardings.push(Sharding { shard_count, values: SmallVec::new() });
             shardings.len() - 1
         });
-        let values = &mut shardings[index].values_by_index;
-        if !update(values.entry(prefix.shard_index).or_default()) {
-            values.remove(&prefix.shard_index);
+        let sharding = &mut shardings[index];
+        let index = sharding.find_shard(prefix.shard_index).unwrap_or_else(|index| {
+            sharding.values.insert(index, (prefix.shard_index, T::default()));
+            index
+        });
+        if !update(&mut sharding.values[index].1) {
+            sharding.values.remove(index);
         }
-        shardings.retain(|sharding| !sharding.values_by_index.is_empty());
+        shardings.retain(|sharding| !sharding.values.is_empty());
         let has_text = !shardings.is_empty();
         if !has_text {
             self.shardings_by_text.remove(text);
@@ -98,7 +115,7 @@ impl<T: Default> PrefixTable<T> {
                 0 | 1 => 0,
                 shard_count => *checksum.get_or_insert_with(|| crc32fast::hash(name)) % shard_count,
             };
-            sharding.values_by_index.get(&shard_index).into_iter().for_each(&mut visit);
+            sharding.find_shard(shard_index).into_iter().for_each(|index| visit(&sharding.values[index].1));
         }
     }
 }

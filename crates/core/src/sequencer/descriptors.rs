@@ -32,6 +32,7 @@ impl Sequencer {
         }
         let hashes = Vec::from_iter(list.iterate_descriptors().map(|each| self.groups.hash_name(each.split_names().0)));
         self.prefetch_groups(&hashes);
+        self.prefetch_request_counts(&list);
         let route_names = |(descriptor, &hash): (Descriptor, _)| self.route_names(hash, descriptor.names);
         let mut all_destinations = Vec::from_iter(list.iterate_descriptors().zip(&hashes).map(route_names)).into_iter();
         for (holders, descriptors) in list.iterate_records() {

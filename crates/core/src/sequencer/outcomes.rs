@@ -43,10 +43,20 @@ pub(super) struct Outcomes {
 }
 
 impl Outcomes {
+    #[inline]
+    pub fn has_registrations(&self) -> bool {
+        !self.request_counts.is_empty()
+    }
+
+    #[inline]
+    pub fn get_request_count(&self, connection_id: u64) -> u64 {
+        self.request_counts.get(&connection_id).copied().unwrap_or(0)
+    }
+
     /// Has no effect unless the connection is registered.
     #[inline]
     pub fn count_request(&mut self, connection_id: u64) {
-        if !self.request_counts.is_empty()
+        if self.has_registrations()
             && let Some(request_count) = self.request_counts.get_mut(&connection_id)
         {
             *request_count += 1;

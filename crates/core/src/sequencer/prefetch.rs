@@ -6,6 +6,7 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::Sequencer;
+use crate::format::descriptor::{Descriptor, DescriptorList};
 use crate::format::record::{RecordType, split_origin_record};
 use crate::format::routing::{Route, iterate_frames};
 
@@ -23,6 +24,17 @@ impl Sequencer {
             }
         }
         self.prefetch_groups(&hashes);
+    }
+
+    pub(super) fn prefetch_request_counts(&self, list: &DescriptorList) {
+        if self.outcomes.has_registrations() {
+            let find_sender_id = |descriptor: Descriptor| {
+                let first_id = self.find_daemon(descriptor.origin)?.identity.first_connection_id;
+                Some(first_id.wrapping_add(descriptor.connection_offset))
+            };
+            let sender_ids = SmallVec::<[u64; 128]>::from_iter(list.iterate_descriptors().filter_map(find_sender_id));
+            black_box(sender_ids.iter().fold(0, |sum, &id| sum ^ self.outcomes.get_request_count(id)));
+        }
     }
 
     pub(super) fn prefetch_groups(&self, hashes: &[u64]) {
