@@ -155,33 +155,42 @@ fn start_cluster_with_relays() -> LoadedCluster {
     LoadedCluster::start_default(parameters)
 }
 
-/// The first follower gets the relay's member, and the leader replaces the relay before that follower is suspended too.
+/// One of them gets the relay's member. It is as late as the others, and may have failed too.
 #[test]
-fn failure_of_a_relay_and_its_first_follower_demotes_none_of_its_others() {
-    for follower_index in 0..2 {
-        let mut loaded = start_cluster_with_relays();
-        let feeders = loaded.simulation.cluster.list_feeders();
-        let list_fed = |relay| Vec::from_iter(feeders.keys().copied().filter(|follower| feeders[follower] == relay));
-        let relay = *feeders.keys().max_by_key(|&&relay| list_fed(relay).len()).unwrap();
-        let hosts = vec![relay, list_fed(relay)[follower_index]];
-        loaded.run_fault(Fault::Partition(hosts.clone()), SECOND);
-        let outcome = loaded.finish_run();
-        outcome.assert_only_affected(&hosts);
-        assert_eq!(list_demoted_hosts(&outcome), BTreeSet::new());
-        // They get a working relay at once, so only safe messages wait for the second suspension.
-        outcome.assert_max_wait(&hosts, 300 * MILLISECOND);
-    }
+fn followers_of_a_failed_relay_do_not_feed_each_other() {
+    let mut loaded = start_cluster_with_relays();
+    let feeders = loaded.simulation.cluster.list_feeders();
+    let list_fed = |relay| Vec::from_iter(feeders.keys().copied().filter(|follower| feeders[follower] == relay));
+    let relay = *feeders.keys().max_by_key(|&&relay| list_fed(relay).len()).unwrap();
+    let orphans = list_fed(relay);
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![relay]));
+    loaded.simulation.run_for(300 * MILLISECOND);
+    let next_feeders = loaded.simulation.cluster.list_feeders();
+    let orphan_feeders = Vec::from_iter(orphans.iter().map(|orphan| next_feeders[orphan]));
+    assert!(
+        orphans.len() > 1 && orphan_feeders.iter().all(|feeder| *feeder != relay && !orphans.contains(feeder)),
+        "orphans = {orphans:?}, orphan_feeders = {orphan_feeders:?}"
+    );
+    assert_only_blamed(&loaded.finish_run(), relay);
 }
 
 #[test]
-fn leaves_that_return_from_a_long_partition_are_served_by_no_ring_member() {
+fn leaves_that_return_from_a_long_partition_move_to_no_ring_member() {
     let mut loaded = start_cluster_with_relays();
-    let leaves = Vec::from_iter(list_upstreams(&loaded.simulation.cluster).into_keys().take(10));
-    loaded.run_fault(Fault::Partition(leaves.clone()), 1500 * MILLISECOND);
+    let previous_upstreams = Vec::from_iter(list_upstreams(&loaded.simulation.cluster).into_iter().take(10));
+    let leaves = Vec::from_iter(previous_upstreams.iter().map(|&(leaf, _)| leaf));
+    let cluster = &mut loaded.simulation.cluster;
+    let partition = cluster.inject_fault(Fault::Partition(leaves.clone()));
+    // Otherwise a heartbeat of the previous upstream can precede the leaf's request.
+    previous_upstreams.iter().for_each(|&(leaf, upstream)| _ = cluster.inject_fault(block_links(leaf, &[upstream])));
+    loaded.simulation.run_for(1500 * MILLISECOND);
+    loaded.simulation.cluster.heal_fault(partition);
     loaded.simulation.run_for(500 * MILLISECOND);
-    let upstreams = list_upstreams(&loaded.simulation.cluster);
-    assert!(upstreams.values().all(|upstream| !loaded.ring.contains(upstream)), "upstreams = {upstreams:?}");
-    loaded.finish_run().assert_only_affected(&leaves);
+    for (leaf, previous_upstream) in previous_upstreams {
+        let upstream = loaded.simulation.cluster.get_upstream(leaf).unwrap();
+        assert!(upstream != previous_upstream && !loaded.ring.contains(&upstream), "d{leaf} has upstream d{upstream}");
+    }
+    loaded.finish_run().assert_no_disconnect();
 }
 
 #[test]

@@ -171,5 +171,5 @@ fn series_of_resumptions_does_not_starve_safe_messages() {
         simulation.run_for(300 * MILLISECOND);
     }
     let outcome = Outcome { start, ..loaded.finish_run() };
-    outcome.assert_max_wait(&paused_leaves, 2 * SECOND);
+    outcome.assert_max_wait(&paused_leaves, 1500 * MILLISECOND);
 }
