@@ -181,7 +181,14 @@ impl Node {
             ..deferral
         };
         self.expected_at = (deadline + self.paused).max(now);
-        self.lifecycle.cpu_meter.record_poll(now, self.expected_at);
+        // A follower's inputs and timers share their wake-ups. A ring member must pass the token at once.
+        let mut deferred_until = now;
+        if self.expected_at > now && self.get_role() == Role::Replica {
+            deferred_until = now + self.batch_pacer.get_wake_up_interval();
+            self.expected_at = self.expected_at.max(deferred_until);
+            (self.deferral.requests_until, self.deferral.datagrams_until) = (deferred_until, deferred_until);
+        }
+        self.lifecycle.cpu_meter.record_poll(now, deferred_until, self.expected_at);
         self.expected_at
     }
 

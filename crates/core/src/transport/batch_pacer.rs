@@ -18,6 +18,8 @@ const EXCESS_PER_INTERVAL: u32 = 16;
 const MAX_BASE_INTERVAL: Duration = Duration::from_millis(4);
 /// Below this base interval, a daemon has the capacity for each ping.
 const MIN_PACED_INTERVAL: Duration = Duration::from_millis(1);
+/// A message passes followers about six times, and waits half of this each time.
+const MAX_WAKE_UP_INTERVAL: Duration = Duration::from_millis(1);
 /// The queueing delay of a round trip between hosts that have idle CPUs.
 const NORMAL_QUEUEING_DELAY: Duration = Duration::from_micros(100);
 const PERCENTILE_STEP: Duration = Duration::from_micros(2);
@@ -53,6 +55,13 @@ impl BatchPacer {
     pub fn record_batches(&mut self, now: Time, batch_count: usize) {
         let budget_clock = self.budget_clock.max(now) + BUDGET_SPACING * batch_count as u32;
         self.budget_clock = budget_clock.min(now + EXCESS_PER_INTERVAL * MAX_BASE_INTERVAL);
+    }
+
+    /// The least time between two polls of a follower. On a virtual machine, a wake-up costs as much as a batch, and
+    /// batches that leave together wake the network's threads once.
+    #[inline]
+    pub fn get_wake_up_interval(&self) -> Duration {
+        (self.base_interval / 2).min(MAX_WAKE_UP_INTERVAL)
     }
 
     /// `apply_lag` is how long the oldest unapplied entry has been deliverable.

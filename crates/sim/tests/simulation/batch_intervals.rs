@@ -7,7 +7,10 @@ use ordercast_sim::host_model::{HostProfile, LoadOptions, LoadReport, run_load};
 use ordercast_workload::overrides::Override;
 use ordercast_workload::workload::Workload;
 
+const WAKE_UP_NS: u32 = 1000;
+
 /// Runs 3 ring members, 12 followers and 15 leaves. `tunnel_packet_ns` is a host's serial cost of each batch.
+/// A daemon's only cost is [`WAKE_UP_NS`].
 fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
     let parse_overrides = |text: &str| Vec::from_iter(text.split(' ').map(|each| each.parse::<Override>().unwrap()));
     let workload_overrides = parse_overrides(&format!(
@@ -15,7 +18,8 @@ fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
          duration_s=0.3"
     ));
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/small.toml");
-    let profile_overrides = parse_overrides(&format!("tunnel.packet_ns={tunnel_packet_ns}"));
+    let profile_overrides =
+        parse_overrides(&format!("tunnel.packet_ns={tunnel_packet_ns} daemon.wake_up_ns={WAKE_UP_NS}"));
     let options = LoadOptions {
         workload: Workload::load(&path, &workload_overrides).unwrap(),
         profile: HostProfile::load_preset("delay-only", &profile_overrides).unwrap(),
@@ -42,4 +46,12 @@ fn daemon_within_the_budget_sends_at_once_despite_a_queue() {
         let mean_ms = report.path.stage_ms[stage].mean;
         assert!(mean_ms < 0.01, "the stage {stage} takes {mean_ms} ms");
     }
+}
+
+#[test]
+fn paced_follower_handles_several_batches_in_each_wake_up() {
+    let followers = run_cluster(10_000, 120_000).replica;
+    let wake_up_rate = followers.daemon_cores[0] * 1e9 / f64::from(WAKE_UP_NS);
+    let batch_rate = followers.received_batch_rate[0];
+    assert!(wake_up_rate < 0.7 * batch_rate, "{wake_up_rate} wake-ups/s for {batch_rate} received batches/s");
 }

@@ -53,7 +53,7 @@ pub(crate) struct CpuMeter {
     reference_ns: f64,
     steal: WaitRatio,
     run_queue: WaitRatio,
-    /// The time of the last poll, and the deadline that it has returned.
+    /// When the deferral of the inputs has ended after the last poll, and the deadline that this poll has returned.
     polled: Option<(Time, Time)>,
     /// The longest wait of a datagram since then.
     max_read_delay: Duration,
@@ -72,12 +72,12 @@ impl CpuMeter {
         self.max_read_delay = self.max_read_delay.max(delay);
     }
 
-    /// The part of a read delay that precedes the previous poll is a backlog, and no stall.
+    /// The part of a read delay that precedes the previous call's `deferred_until` is no stall.
     #[inline]
-    pub fn record_poll(&mut self, now: Time, deadline: Time) {
+    pub fn record_poll(&mut self, now: Time, deferred_until: Time, deadline: Time) {
         let read_delay = std::mem::take(&mut self.max_read_delay);
-        let Some((polled_at, due_at)) = self.polled.replace((now, deadline)) else { return };
-        let stall = read_delay.min(now - polled_at).max(now - due_at).min(MAX_STALL);
+        let Some((readable_at, due_at)) = self.polled.replace((deferred_until, deadline)) else { return };
+        let stall = read_delay.min(now - readable_at).max(now - due_at).min(MAX_STALL);
         self.squared_stall_sum += stall.as_secs_f64().powi(2);
     }
 
