@@ -32,8 +32,8 @@ const MIN_MEDIAN_LOSS_PERMILLE: u16 = 80;
 const MIN_RECENT_ROUND_COUNT: usize = 5;
 /// Each ordered item allows one round, up to this many in advance, so that little traffic causes few pings.
 const MAX_CREDIT: u64 = 20;
-/// While the budget of batches is exceeded and no ping is lost, one ping stands for this many rounds. Otherwise pings would be an eighth
-/// of a follower's batches. A mean delay needs fewer samples than a loss of a few percent.
+/// With more than [`MAX_MEMBER_PINGER_COUNT`] followers, a replica has too many links to meet its budget of batches. While it
+/// exceeds that and has lost no ping, one ping stands for this many rounds. A mean delay needs fewer samples than a loss.
 const ROUNDS_PER_SPARSE_PING: u32 = 3;
 /// A lossy link can spare small datagrams, so a ping fills one. Jumbo frames would cost too much bandwidth.
 const MAX_PING_BYTES: usize = 1500;
@@ -185,8 +185,10 @@ impl LatenessMeter {
             peer.samples.drain(..peer.samples.len().saturating_sub(WINDOW_ROUND_COUNT));
         }
         let timeout = context.get_duration(Timeouts::LATE_PING);
-        self.is_sparse =
-            !is_stalled && context.exceeds_batch_budget() && !self.peers.iter().any(|peer| peer.has_loss(now, timeout));
+        self.is_sparse = !is_stalled
+            && sequencer.replicas.followers.count_slots() > MAX_MEMBER_PINGER_COUNT
+            && context.exceeds_batch_budget()
+            && !self.peers.iter().any(|peer| peer.has_loss(now, timeout));
         let interval = self.count_rounds_per_ping() * interval;
         self.due_at = (self.credit > 0).then_some(now + interval);
         context.wake_at(context.now + interval);
