@@ -19,12 +19,14 @@ use crate::{Cluster, ConnectionIndex, HostIndex};
 /// The workload's groups are `g0`, `g1` and so on.
 const PREFIX_TEXTS: [&str; 6] = ["", "g", "g", "g1", "g10", "other"];
 
+const COMMON_PREFIX: Prefix = Prefix { prefix: "g", shard_index: 0, shard_count: 1 };
+
 /// The regression seeds are below this one, and keep their course without subscribers.
 pub const FIRST_SEED_WITH_SUBSCRIBERS: u64 = 4_000_000_000;
 
 /// Every second block of 64 seeds has subscribers, so that each kind of run does.
 pub(crate) fn get_subscriber_count(seed: u64) -> usize {
-    if seed >= FIRST_SEED_WITH_SUBSCRIBERS && (seed / 64).is_multiple_of(2) { 4 + (seed % 7) as usize } else { 0 }
+    if seed >= FIRST_SEED_WITH_SUBSCRIBERS && (seed / 64).is_multiple_of(2) { 4 + (seed % 11) as usize } else { 0 }
 }
 
 /// A [`Target`] that owns no text.
@@ -83,11 +85,13 @@ fn build_subscription<'a>(start: Start, choices: &[TargetChoice], groups: &'a [S
 
 impl Subscribers {
     pub fn new(subscriber_count: usize, host_count: usize, groups: Vec<String>, mut rng: Rng) -> Self {
+        // With over 8 daemons, the set of a prefix changes its representation.
+        let common_target = (subscriber_count > 10).then_some(TargetChoice::Prefix(COMMON_PREFIX));
         let create_subscriber = |index| Subscriber {
             name: format!("subscriber{index}"),
             is_resuming: index % 4 != 3,
             host: rng.usize(..host_count),
-            targets: (0..rng.usize(..=4)).map(|_| draw_target(&mut rng, groups.len())).collect(),
+            targets: (0..rng.usize(..=4)).map(|_| draw_target(&mut rng, groups.len())).chain(common_target).collect(),
             connection: None,
             predecessor: None,
             last_sender: None,

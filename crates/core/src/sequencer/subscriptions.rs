@@ -23,6 +23,8 @@ const MAX_SHARDING_COUNT: usize = 32;
 
 #[derive(Default)]
 struct Subscribers {
+    /// Invariant: its representation depends only on its slots. The digest covers that of each item's destinations, and a
+    /// learner rebuilds this set.
     daemons: DaemonSet,
     connection_counts: BTreeMap<Slot, u32>,
 }
@@ -105,7 +107,7 @@ impl Subscriptions {
             *connection_counts.get_mut(&slot).expect("the table has each subscription") -= 1;
             if connection_counts[&slot] == 0 {
                 connection_counts.remove(&slot);
-                daemons.remove(slot);
+                *daemons = connection_counts.keys().copied().collect();
             }
             !connection_counts.is_empty()
         });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::Role;
+use ordercast_core::status::{Event, RemovalReason, Role};
 use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Simulation};
 use ordercast_wire::cursor::Cursor;
 use ordercast_wire::predecessor::Outcome;
@@ -94,6 +94,24 @@ fn new_replicas_get_the_prefixes_and_the_request_counts_in_their_snapshots() {
     let expected_outcome = Outcome::Known { request_count: message_count as u64, denied_send_count: 0 };
     assert_eq!(wait_for_outcome(&mut cluster, successor), expected_outcome);
     assert_delivery_count(&cluster.finish_run(), sender, subscriber, message_count);
+}
+
+/// Bug 2360. A set of daemons is a bitmap from 9 slots on, and the digest covers that representation.
+#[test]
+fn new_replica_does_not_diverge_after_a_prefix_has_lost_its_ninth_daemon() {
+    let mut cluster = ReplicaCluster::start_default();
+    let subscribers = Vec::from_iter((0..9).map(|host| cluster.connect_client(host, "subscriber")));
+    subscribers.iter().for_each(|&subscriber| subscribe_target(&mut cluster, subscriber, Start::Now, ALL_GROUPS));
+    cluster.run_for(100 * MILLISECOND);
+    cluster.simulation.cluster.close_connection(subscribers[8].connection);
+    let followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
+    let stopped_host = *followers.iter().find(|&&host| host > 8).expect("a follower has no subscriber");
+    cluster.inject_fault(Fault::Stop(vec![stopped_host]));
+    send_for(&mut cluster, SECOND);
+    let new_followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
+    assert!(new_followers.iter().any(|host| !followers.contains(host)), "no new follower has kept its role");
+    let is_divergence = |event: &Event| matches!(event, Event::Removal { reason: RemovalReason::Diverged, .. });
+    assert_eq!(cluster.finish_run().count_events(is_divergence), 0);
 }
 
 /// The replay takes 2 s, in which a join at its start would hold 2 MB.
