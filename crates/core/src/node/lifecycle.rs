@@ -166,7 +166,9 @@ impl Lifecycle {
             (Control::History { generation, message }, Phase::Participating(participant))
                 if generation == participant.generation =>
             {
-                participant.handle_history_message(context, self.stop.is_some(), source, message)
+                // The quorum returns only after the exits of the daemons that offer their history.
+                let awaits_restarts = context.now - self.available_at > context.get_absence_limit() / 4;
+                participant.handle_history_message(context, self.stop.is_some() || awaits_restarts, source, message)
             }
             (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}

@@ -848,6 +848,26 @@ fn majority_keeps_the_quorum_until_its_last_client_has_the_backlog() {
     }
 }
 
+/// Bug 2204. The copies of the history would take longer than `removal_timeout`.
+#[test]
+fn handover_of_the_history_leaves_a_majority_time_to_restart() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let (running_host, hosts) = (members.leaves[0], [&members.ring[..], &members.leaves[1..]].concat());
+    for _ in 0..30 {
+        members.send_messages(running_host, 10, 100_000);
+        members.simulation.run_for(100 * MILLISECOND);
+    }
+    let limit = Impairment::RateLimit { kilobits_per_second: 16_000, queue_bytes: 4 << 20 };
+    let rule = LinkRule::impair_inbound(&[running_host], Filter::Kind("History"), limit);
+    members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    members.wait_for_notices(&hosts, 3 * SECOND);
+    members.wait_for_exits(&hosts, 4 * SECOND);
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    assert_eq!(members.finish_run(&[running_host]).0, [End::Drained]);
+}
+
 /// Bug 2003. A backlog that a later message causes would delay the exit after the quorum has ended.
 #[test]
 fn connections_end_before_the_ring_is_handed_over() {

@@ -44,11 +44,11 @@ impl Participant {
     pub fn handle_history_message(
         &mut self,
         context: &mut Context,
-        is_stopping: bool,
+        declines_offers: bool,
         source: SocketAddr,
         message: HistoryMessage,
     ) {
-        self.run_history(is_stopping, true, |history, environment, store| {
+        self.run_history(declines_offers, true, |history, environment, store| {
             history.handle_message(context, environment, store, source, message)
         });
     }
