@@ -37,7 +37,7 @@ A replica stops once half of the ring differs from it. Both members of a ring of
 
 The sequencer removes the replica, and every daemon that it has served since its last matching report, including those that have moved since. The followers of a relay stay, because they only got entries from it.
 
-The diverged replica ends its incarnation and joins again with an empty state. It first waits, for at most 0.5 s, until the log has its own report. If it stopped at the first sight of the majority,
+The diverged replica ends its incarnation and joins again with an empty state. It first waits, for at most 0.5 s, until the log has its own report, and [delivers nothing](bug-2360-prefix-snapshot-diverges.md) meanwhile. If it stopped at the first sight of the majority,
 the others would see an ordinary crash and move its leaves silently. It also tells its leaves directly, in case its table assigns it others. That datagram alone is not enough, because it can be lost: see the mutation `no-leaf-removal`.
 
 In the simulator, all notices arrive within 150 ms of the corruption, for a leader, a member, a relay and a follower. 3,000 random runs reported no false divergence.

@@ -25,7 +25,7 @@ use crate::replication::feed::{FeedStatus, Feeds};
 use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::{AwaitedPayload, DaemonStream, Streams};
 use crate::ring::{Ring, RingConditions};
-use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL, Divergence};
+use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use crate::transport::founder_load::is_loaded_founder;
@@ -184,8 +184,16 @@ impl Upstream {
         }
     }
 
+    /// The other replicas then remove daemons that this one keeps, so its further items have wrong positions.
+    fn has_diverged(&self) -> bool {
+        self.replicated.sequencer.find_divergence(self.incarnation).is_some()
+    }
+
     /// The upstream's end of this daemon's own stream.
     pub fn get_local_channel(&mut self) -> Option<&mut Channel> {
+        if self.has_diverged() {
+            return None;
+        }
         let stream = self.streams.find_stream(self.replicated.sequencer.find_slot(self.incarnation)?)?;
         stream.is_local.then_some(&mut stream.channel)
     }
@@ -285,8 +293,7 @@ impl Upstream {
 
     /// Sends the batches and heartbeats that are due.
     pub(super) fn serve_daemons(&mut self, context: &mut Context, conditions: &RingConditions) {
-        // The other replicas have removed this one, so its items after that record have wrong positions.
-        if self.replicated.sequencer.find_divergence(self.incarnation) != Some(Divergence::Reported) {
+        if !self.has_diverged() {
             self.streams.send_batches(context, self.get_apply_lag(context.now));
         }
         self.control_records.poll_confirmation_round(

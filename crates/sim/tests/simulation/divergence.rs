@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::Corruption;
 use ordercast_core::status::{Event, Role};
-use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Simulation, Trigger, get_host_name};
+use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, Simulation, Trigger, get_host_name};
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
@@ -137,6 +137,31 @@ fn divergence_that_changes_no_item_is_detected() {
         setup.assert_notices();
         setup.finish_run();
     }
+}
+
+/// Bug 2360. The majority removes the first replica, which takes positions. The second has the same digest as the first,
+/// so it removes nobody, while its own report is still on its way.
+#[test]
+fn replica_delivers_nothing_while_it_waits_for_its_own_report() {
+    let mut setup = Setup::start_cluster(Target::Follower, 19, 0);
+    let cluster = &mut setup.simulation.cluster;
+    let (ring, feeders) = (cluster.list_ring_members(), cluster.list_feeders());
+    let is_second = |&(host, feeder): &(&HostIndex, &HostIndex)| {
+        ring.contains(feeder) && !feeders.values().any(|each| each == host)
+    };
+    let (&second_replica, _) = feeders.iter().find(is_second).expect("a member feeds a follower that relays nothing");
+    let is_served = |&host: &HostIndex| cluster.get_upstream(host) == Some(second_replica);
+    let second_leaves = Vec::from_iter((0..cluster.parameters.host_count).filter(is_served));
+    let delay = Impairment::Delay { probability: 1.0, min: 40 * MILLISECOND, max: 40 * MILLISECOND };
+    cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_outbound(
+        &[second_replica],
+        Filter::Kind("FeedUp"),
+        delay,
+    )]));
+    cluster.corrupt_sequencer(second_replica, &second_leaves, &Corruption::SkippedAttachment);
+    setup.corrupt_sequencer(Corruption::SkippedAttachment);
+    setup.leaves.extend([second_replica].into_iter().chain(second_leaves));
+    setup.finish_run();
 }
 
 /// The clients of the replica's daemons receive wrong positions, which the history check would report.
