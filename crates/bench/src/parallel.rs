@@ -12,6 +12,9 @@ pub fn run_in_parallel<T>(
     thread_count: usize,
     exchange: impl Fn(T) -> Result<()> + Sync,
 ) -> Result<()> {
+    if thread_count == 1 {
+        return items.into_iter().try_for_each(exchange);
+    }
     let items = Mutex::new(items);
     let take_item = || items.lock().expect("the iterator does not panic").next();
     thread::scope(|scope| {

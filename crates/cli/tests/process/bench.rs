@@ -361,3 +361,21 @@ fn merge_needs_the_directory_of_every_host() {
     assert_eq!(bench.read_report()["history"]["survivor_count"], 30);
     assert!(!bench.get_path("0/host-1.result").exists());
 }
+
+#[test]
+fn resuming_clients_miss_nothing_in_a_rolling_restart_and_a_crash() {
+    for replica_count in ["3", "5"] {
+        let bench = Bench::new();
+        let faults = "fault=[{at_s=0.1, action='stop', target='next', duration_s=0.2, repeat={count=6, interval_s=1}}, \
+            {at_s=6.1, action='kill', target='next', duration_s=0.3}, {at_s=6.2, action='kill_clients', count=5, duration_s=0.3}]";
+        let settings = ["resuming_client_share=1", "duration_s=7", faults].map(|setting| ["--set", setting]);
+        // A long `suspicion_timeout` would lengthen each restart.
+        let arguments = ["workload.toml", "--ring-size", "3", "--replica-count", replica_count];
+        Process::start(&mut bench.build_command(&[&arguments, settings.as_flattened()].concat()))
+            .wait_for_exit()
+            .expect_success();
+        let report = bench.read_report();
+        assert!(get_count(&report["replayed_count"]) > 0 && get_count(&report["disconnect_count"]) >= 30);
+        assert_eq!(report["history_unavailable_count"], 0);
+    }
+}
