@@ -93,6 +93,15 @@ impl Target {
     }
 }
 
+impl From<borrowed::Target<'_>> for Target {
+    fn from(target: borrowed::Target) -> Self {
+        match target {
+            borrowed::Target::Group(group) => group.into(),
+            borrowed::Target::Prefix(prefix) => Self::Prefix(prefix.into()),
+        }
+    }
+}
+
 impl From<&str> for Target {
     fn from(group: &str) -> Self {
         Self::Group(group.to_owned())

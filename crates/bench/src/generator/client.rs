@@ -124,9 +124,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(client_index: u32, is_slow_reader: bool, is_resuming: bool) -> Self {
+    pub fn new(client_index: u32, is_slow_reader: bool, resumption: Option<Resumption>) -> Self {
         let (handle, reading) = (ConnectionHandle(0), Reading::Normal);
-        let (control, resumption) = (Box::default(), is_resuming.then(|| Box::new(Resumption::new())));
+        let (control, resumption) = (Box::default(), resumption.map(Box::new));
         Self { connection: None, handle, send_count: 0, client_index, reading, is_slow_reader, control, resumption }
     }
 

@@ -16,6 +16,7 @@ use super::client::{Client, Context, ReadResult, Reading, Request};
 use super::connector::{self, Connector, format_client_name};
 use super::feed::index_clients;
 use super::protocol::{Outcome, Progress, SendCounts, Setup};
+use super::resumption::Resumption;
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::cluster::format_daemon_name;
 use crate::payload::PayloadPool;
@@ -63,9 +64,8 @@ impl Population {
     pub fn new(setup: Setup, plan: &Plan) -> Result<Self> {
         let workload = &setup.workload;
         let local_indices = index_clients(workload.client_count, &setup.client_indices);
-        let create_client = |index: &u32| {
-            Client::new(*index, plan.slow_readers.contains_key(index), workload.is_resuming_client(*index))
-        };
+        let create_client =
+            |index: &u32| Client::new(*index, plan.slow_readers.contains_key(index), Resumption::new(workload, *index));
         let clients: Vec<_> = setup.client_indices.iter().map(create_client).collect();
         let mut initial_memberships = Vec::new();
         for (group_index, group) in (0..).zip(&plan.groups) {

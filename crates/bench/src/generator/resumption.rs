@@ -4,17 +4,19 @@ use std::collections::VecDeque;
 
 use ordercast::send_log::SendLog;
 use ordercast::wire::predecessor::Outcome;
-use ordercast::wire::subscription::{SubscriptionRequest, Target};
+use ordercast::wire::subscription::{Prefix, SubscriptionRequest, Target};
 use ordercast::{Connection, Error, Service, Start};
 use ordercast_checker::ConnectionHandle;
 
 use super::client::Context;
+use crate::workload::Workload;
 
 pub struct Resumption {
     sends: SendLog,
     /// The `send_index` of each of the latest accepted sends.
     send_indices: VecDeque<u32>,
     start: Start,
+    shard: Option<Prefix<'static>>,
     /// The groups that the client has to leave and whose leave view it lacks.
     pub leaving_indices: Vec<u32>,
     /// The groups of the drain's markers, which it never leaves.
@@ -23,15 +25,18 @@ pub struct Resumption {
 }
 
 impl Resumption {
-    pub fn new() -> Self {
-        Self {
+    /// Returns `None` unless the client resumes.
+    pub fn new(workload: &Workload, client_index: u32) -> Option<Self> {
+        let shard = Prefix { prefix: "", shard_index: client_index, shard_count: workload.prefix_shard_count };
+        workload.is_resuming_client(client_index).then(|| Self {
+            shard: (shard.shard_index < shard.shard_count).then_some(shard),
             sends: SendLog::new(true),
             send_indices: VecDeque::new(),
             start: Start::Now,
             leaving_indices: Vec::new(),
             marker_groups: Vec::new(),
             previous_handle: None,
-        }
+        })
     }
 
     /// Whether new messages have to wait for an outcome or for resent ones.
@@ -56,8 +61,9 @@ impl Resumption {
                 context.recorder.record_outcome(handle, now_ns, Some(self.find_resent_index(next_send_index)));
             }
         }
-        connection.subscribe(self.start, &Vec::from_iter(groups.iter().map(|group| group.as_str().into())))?;
-        let targets = groups.iter().map(|group| Target::Group(group)).collect();
+        let targets =
+            Vec::from_iter(groups.iter().map(|group| Target::Group(group)).chain(self.shard.map(Target::Prefix)));
+        connection.subscribe(self.start, &Vec::from_iter(targets.iter().map(|&target| target.into())))?;
         let request = SubscriptionRequest::Subscribe { start: self.start, targets };
         context.recorder.record_subscription_request(handle, now_ns, connection.get_cursor(0).generation, &request);
         self.sends.request_outcome(connection)

@@ -49,7 +49,7 @@ impl Report {
             "reformations {}, suspensions {}, disconnects {} ({} unexpected)",
             self.reformation_count, self.suspension_count, self.disconnect_count, self.unexpected_disconnect_count
         )?;
-        if workload.resuming_client_share > 0.0 {
+        if workload.resuming_client_share > 0.0 || workload.prefix_shard_count > 0 {
             let Self { replayed_count, resent_count, history_unavailable_count, .. } = self;
             writeln!(
                 output,

@@ -368,7 +368,8 @@ fn resuming_clients_miss_nothing_in_a_rolling_restart_and_a_crash() {
         let bench = Bench::new();
         let faults = "fault=[{at_s=0.1, action='stop', target='next', duration_s=0.2, repeat={count=6, interval_s=1}}, \
             {at_s=6.1, action='kill', target='next', duration_s=0.3}, {at_s=6.2, action='kill_clients', count=5, duration_s=0.3}]";
-        let settings = ["resuming_client_share=1", "duration_s=7", faults].map(|setting| ["--set", setting]);
+        let settings = ["resuming_client_share=1", "prefix_shard_count=2", "duration_s=7", faults]
+            .map(|setting| ["--set", setting]);
         // A long `suspicion_timeout` would lengthen each restart.
         let arguments = ["workload.toml", "--ring-size", "3", "--replica-count", replica_count];
         Process::start(&mut bench.build_command(&[&arguments, settings.as_flattened()].concat()))

@@ -31,6 +31,8 @@ pub struct Workload {
     pub liveness_timeout_s: Option<f64>,
     #[serde(default)]
     pub resuming_client_share: f64,
+    #[serde(default)]
+    pub prefix_shard_count: u32,
     pub payload_bytes: Vec<PayloadRange>,
     pub network: Network,
     #[serde(rename = "group_class")]
@@ -167,7 +169,8 @@ impl Workload {
 
     /// The multiples of the golden ratio spread these clients evenly over the daemons, at any share.
     pub fn is_resuming_client(&self, client_index: u32) -> bool {
-        f64::from(client_index.wrapping_mul(0x9e37_79b9)) < self.resuming_client_share * 2_f64.powi(32)
+        client_index < self.prefix_shard_count
+            || f64::from(client_index.wrapping_mul(0x9e37_79b9)) < self.resuming_client_share * 2_f64.powi(32)
     }
 
     pub fn get_failure_domain_index(&self, daemon_index: usize) -> Option<usize> {

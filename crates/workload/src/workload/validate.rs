@@ -44,6 +44,7 @@ impl Workload {
         check_range("failure_domain_count", self.failure_domain_count, 0..=self.daemon_count)?;
         check_range("liveness_timeout_s", self.liveness_timeout_s.unwrap_or(1.0), POSITIVE_SECONDS)?;
         check_range("resuming_client_share", self.resuming_client_share, SHARE)?;
+        check_range("prefix_shard_count", self.prefix_shard_count as usize, 0..=self.client_count)?;
         check_range("network.one_way_delay_us", self.network.one_way_delay_us, 0..=1_000_000)?;
         check_range("network.jitter_us", self.network.jitter_us, 0..=1_000_000)?;
         check_range("network.loss_percent", self.network.loss_percent, PERCENT)?;
