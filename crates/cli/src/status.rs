@@ -70,6 +70,7 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     if let Some(generation) = status.generation {
         let (ring_epoch, position) = (status.ring_epoch, status.position);
         fields.push(("order", format!("generation {generation:016x}, ring epoch {ring_epoch}, position {position}")));
+        fields.push(("history", describe_history(report)));
         fields.push(("settings", describe_settings(status.settings)));
         fields.extend(describe_settings_change(status).map(|description| ("pending", description)));
     }
@@ -102,6 +103,14 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }
     fields
+}
+
+fn describe_history(report: &StatusReport) -> String {
+    let Some(reach_ms) = report.history_reach_ms else {
+        return "on the replicas, whose status shows its reach".to_owned();
+    };
+    let size_mib = report.history_bytes as f64 / f64::from(1 << 20);
+    format!("this daemon's part reaches back {}, in {size_mib:.1} MiB", format_age(reach_ms))
 }
 
 /// Returns `None` unless the daemon searches with `previous_hosts`.

@@ -254,8 +254,10 @@ pub struct Counters {
     pub stored_payload_count: u64,
     /// Current size of this daemon's part of the history.
     pub history_bytes: u64,
-    /// Current age of the oldest message in that part.
-    pub history_age_ms: u64,
+    /// How far back that part reaches, if there is one.
+    pub history_reach_ms: Option<u64>,
+    /// Segments of the history that were discarded early, for the limit of its memory.
+    pub history_eviction_count: u64,
     /// Bytes of the history that were sent for replays and copies, and that were copied from other daemons.
     pub history_sent_bytes: u64,
     pub history_copied_bytes: u64,

@@ -10,6 +10,8 @@ use crate::transport::context::Context;
 
 /// The messages of a segment differ in age by at most `history_duration` divided by this.
 const SEGMENTS_PER_DURATION: u32 = 16;
+/// The history is empty once this share of a budget is used, which leaves the allocator time to return its memory.
+const MAX_BUDGET_SHARE: f64 = 0.75;
 /// The segments that one poll frees.
 const MAX_DISCARD_COUNT: usize = 64;
 /// An inventory lists at most this many spans of each shard, the latest ones.
@@ -31,20 +33,22 @@ pub(crate) struct HistoryStore {
     memory_bytes: usize,
     /// The result of the last [`Self::enforce_limits`]. `None` until then.
     limit_bytes: Option<usize>,
+    /// When the recording began, or the last discarded message was applied.
+    start_time: Option<Time>,
     /// No segment expires earlier.
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
     pub(super) expired_position: u64,
 }
 
-/// Returns the history's part of the `budgets`, each of which is a use and its limit. Whichever budget fills, the history
-/// shrinks to zero, so a daemon at one limit needs no more memory than without a history.
+/// Returns the history's part of the `budgets`, each of which is a use and its limit. The history shrinks to zero as
+/// either fills, so a daemon at one limit needs no more memory than without a history.
 #[inline]
 fn compute_limit(max_bytes: usize, budgets: [(usize, usize); 2]) -> usize {
     let unused_bytes =
         budgets.iter().map(|&(used_bytes, limit_bytes)| limit_bytes.saturating_sub(used_bytes)).sum::<usize>();
     let shares = budgets.iter().map(|&(used_bytes, limit_bytes)| used_bytes as f64 / limit_bytes.max(1) as f64);
-    unused_bytes.min((max_bytes as f64 * (1.0 - shares.fold(0.0, f64::max))) as usize)
+    unused_bytes.min((max_bytes as f64 * (1.0 - shares.fold(0.0, f64::max) / MAX_BUDGET_SHARE)) as usize)
 }
 
 impl SegmentList {
@@ -77,15 +81,21 @@ impl HistoryStore {
         self.limit_bytes != Some(0)
     }
 
-    /// Returns when the oldest stored message was applied.
-    pub fn find_oldest_time(&self) -> Option<Time> {
-        let first_segments =
-            self.lists.values().filter_map(|list| list.segments.iter().find(|each| !each.rows.is_empty()));
-        first_segments.map(|segment| segment.times[0]).min()
+    /// Returns how far back this daemon's part of the history reaches, unless it has none.
+    pub fn measure_reach(&self, now: Time, max_duration: Duration) -> Option<Duration> {
+        let start_time = self.start_time.filter(|_| !self.lists.is_empty())?;
+        Some(if self.is_enabled() { max_duration.min(now - start_time) } else { Duration::ZERO })
+    }
+
+    /// Notes that the messages since `time` are being added.
+    fn extend_reach(&mut self, time: Time) {
+        self.start_time =
+            Some(self.start_time.filter(|_| !self.lists.is_empty()).map_or(time, |start| start.min(time)));
     }
 
     /// Starts to record `shard` after the message at `position`.
     pub(super) fn open_shard(&mut self, now: Time, shard: Shard, position: u64) {
+        self.extend_reach(now);
         let list = self.lists.entry(shard).or_default();
         debug_assert!(!list.is_open);
         // A copy from another daemon can be ahead of this replica's log.
@@ -172,6 +182,7 @@ impl HistoryStore {
     pub(super) fn insert_segment(&mut self, shard: Shard, mut segment: Segment) {
         if self.find_gap(shard, segment.span) == Some(segment.span) {
             segment.shrink_capacity();
+            self.extend_reach(segment.times[0]);
             (self.memory_bytes, self.expires_at) = (self.memory_bytes + segment.get_memory_bytes(), Time(0));
             let segments = &mut self.lists.entry(shard).or_default().segments;
             segments.insert(segments.partition_point(|each| each.span.after < segment.span.after), segment);
@@ -263,6 +274,7 @@ impl HistoryStore {
             if !context.check_deadline(self.expires_at) && self.memory_bytes <= limit_bytes {
                 return;
             }
+            context.counters.history_eviction_count += u64::from(context.now < self.expires_at && limit_bytes > 0);
             self.discard_first_segment(context.now, shard);
         }
         context.wake_now();
@@ -273,6 +285,7 @@ impl HistoryStore {
         let first = list.segments.pop_front().expect("a list is not empty");
         let last_position = first.rows.last().map(|row| row.position);
         self.memory_bytes -= first.get_memory_bytes();
+        self.start_time = self.start_time.max(last_position.map(|_| first.times[1]));
         self.expired_position = self.expired_position.max(last_position.unwrap_or(first.span.through));
         match last_position.filter(|_| list.is_open) {
             _ if !list.segments.is_empty() => {}

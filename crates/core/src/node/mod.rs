@@ -665,7 +665,8 @@ impl Node {
         let replica = self.lifecycle.get_participant().map(|participant| &participant.replica);
         let member = replica.and_then(Replica::get_member);
         let history = replica.map(Replica::get_history_store);
-        let oldest_time = history.and_then(|store| store.find_oldest_time());
+        let now = Time(self.lifecycle.clients.caller_time.0.saturating_sub(self.paused.as_nanos() as u64));
+        let history_reach = history.and_then(|store| store.measure_reach(now, self.config.tuning.history_duration));
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
             discarded_request_count: self.lifecycle.clients.discarded_request_count as u64,
@@ -674,8 +675,7 @@ impl Node {
             retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
             stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
             history_bytes: history.map_or(0, |store| store.get_memory_bytes() as u64),
-            history_age_ms: oldest_time
-                .map_or(0, |time| (self.lifecycle.clients.caller_time - (time + self.paused)).as_millis() as u64),
+            history_reach_ms: history_reach.map(|reach| reach.as_millis() as u64),
             ..self.counters.clone()
         }
     }

@@ -118,6 +118,11 @@ pub struct StatusReport {
     pub address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
     pub client_count: usize,
+    /// The size of this daemon's part of the history, and how far back that reaches. A leaf usually has none.
+    #[serde(default)]
+    pub history_bytes: u64,
+    #[serde(default)]
+    pub history_reach_ms: Option<u64>,
     /// The names in this daemon's `hosts` that `status.daemons` lacks. Empty if that is outdated.
     pub absent_hosts: Vec<String>,
     /// The names in this daemon's `hosts` for which it has no address.

@@ -93,7 +93,10 @@ impl EventLoop {
         let hosts = &self.config.node.hosts;
         let unresolved_hosts = hosts.iter().filter(|host| host.address.is_none());
         let absent_names = hosts.iter().map(|host| &host.name).filter(|name| !present_names.contains(name));
+        let counters = self.node.get_counters();
         StatusReport {
+            history_bytes: counters.history_bytes,
+            history_reach_ms: counters.history_reach_ms,
             absent_hosts: absent_names.filter(|_| !status.is_outdated).cloned().collect(),
             unresolved_hosts: unresolved_hosts.map(|host| host.name.clone()).collect(),
             previous_host_count: self.config.node.previous_hosts.len(),

@@ -49,6 +49,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("group_table_bytes", protocol.group_table_bytes, "Size of the cluster's group table, if this daemon holds it."),
         ("log_bytes", protocol.log_bytes, "Size of the ring log."),
         ("retained_bytes", protocol.retained_bytes, "Items that some daemon has not acknowledged."),
+        ("history_bytes", protocol.history_bytes, "Size of this daemon's part of the history."),
         ("udp_receive_buffer_bytes", network.receive_buffer_bytes, "Receive buffer that the kernel granted."),
     ]
 }
@@ -78,6 +79,11 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("payload_pushes", protocol.payload_push_count, "Payloads pushed to another replica."),
         ("payload_fetches", protocol.payload_fetch_count, "Requests for a payload that no push had brought."),
         ("backup_bypasses", protocol.backup_bypass_count, "Batches sent to a further backup, because one was late."),
+        ("history_evictions", protocol.history_eviction_count, "Segments of the history that were discarded early, for its memory limit."),
+        ("history_sent_bytes", protocol.history_sent_bytes, "Bytes of the history sent for replays and copies."),
+        ("history_copied_bytes", protocol.history_copied_bytes, "Bytes of the history copied from other daemons."),
+        ("replayed_messages", protocol.replayed_message_count, "Messages read from the history for local clients."),
+        ("history_gaps", protocol.history_gap_count, "Replays of local clients that ended as expired or lost."),
         ("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
         ("sent_datagrams", network.sent_datagram_count, "Datagrams sent."),
         ("sent_bytes", network.sent_bytes, "UDP payload bytes sent."),
@@ -121,7 +127,10 @@ impl Collector for Metrics {
             .encode_descriptor("build_info", help, None, MetricType::Gauge)?
             .encode_family(&labels)?
             .encode_gauge(&1i64)?;
-        for (name, value, help) in list_gauges(self).into_iter().chain(list_cluster_gauges(self)) {
+        let history_reach = (self.protocol.history_reach_ms).map(|reach_ms| {
+            ("history_reach_seconds", reach_ms / 1000, "How far back this daemon's part of the history reaches.")
+        });
+        for (name, value, help) in list_gauges(self).into_iter().chain(history_reach).chain(list_cluster_gauges(self)) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))?;
         }
         for (name, value, help) in list_counters(self) {

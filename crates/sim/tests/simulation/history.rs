@@ -223,6 +223,7 @@ fn old_messages_expire_and_the_rest_stays() {
         cluster.simulation.run_for(2 * SECOND);
         let recent_position = cluster.simulation.cluster.get_status(host).position;
         cluster.simulation.run_for(1500 * MILLISECOND);
+        assert_eq!(cluster.get_counters(0).history_reach_ms, Some(2000));
         assert_eq!(cluster.run_replay(host, Some(recent_position), ALL_GROUPS).gap, None);
         let result = cluster.run_replay(host, None, ALL_GROUPS);
         assert!(
@@ -258,7 +259,9 @@ fn history_stays_within_its_limit_and_the_unused_retention() {
         (parameters.tuning.history_bytes, parameters.tuning.retention_bytes) = (history_bytes, retention_bytes);
         let mut cluster = HistoryCluster::start_workload(parameters, |workload| workload.min_payload_bytes = 1500);
         let max_bytes = history_bytes.min(retention_bytes) as u64;
-        assert!((max_bytes / 2..=max_bytes + 1000).contains(&cluster.get_counters(0).history_bytes));
+        let counters = cluster.get_counters(0);
+        assert!((max_bytes / 2..=max_bytes + 1000).contains(&counters.history_bytes), "{counters:?}");
+        assert!(counters.history_reach_ms.unwrap() < 300 && (counters.history_eviction_count > 0) == (max_bytes > 0));
         assert_eq!(cluster.run_replay(0, Some(cluster.cursor), ALL_GROUPS).gap, Some(HistoryGap::Expired));
         let result = cluster.run_replay(0, None, ALL_GROUPS);
         assert!(result.gap.is_none() && (result.message_count > 100) == (max_bytes > 0), "{result:?}");
