@@ -52,7 +52,6 @@ pub use format::status;
 #[cfg(feature = "next-version")]
 pub use format::version::next_version::NEXT_BUILD_VERSIONS;
 pub use format::version::{SUPPORTED_VERSIONS, VersionRange};
-pub use history::{ReplayOutput, ReplayPage, Replays};
 pub use node::Node;
 pub use node::discovery::QuorumMark;
 pub use node::host_change::HostChangeError;

@@ -69,6 +69,9 @@ struct Arguments {
     /// Changes the preset, such as daemon.applied_item_ns=250.
     #[arg(long = "host-set", value_name = "KEY=VALUE")]
     profile_overrides: Vec<Override>,
+    /// At the end of the warm-up, a second connection of each client on this many hosts resumes from its start.
+    #[arg(long, value_name = "HOST_COUNT", default_value_t = 0, conflicts_with_all = ["check", "record", "replay"])]
+    resume: usize,
     /// Also prints the rates, the longest waits and the events of every 50 ms.
     #[arg(long)]
     timeline: bool,
@@ -130,6 +133,7 @@ fn main() -> Result<()> {
         replica_count: arguments.replicas,
         drain_timeout: Duration::try_from_secs_f64(arguments.drain_s).context("invalid --drain-s")?,
         is_checked: arguments.check,
+        resuming_host_count: arguments.resume,
     };
     let started_at = Instant::now();
     let print_progress = |now: Time, text: &str| {

@@ -16,7 +16,6 @@ use ordercast_wire::session::{JOIN_REFUSED_FRAME, TAIL_MARKER_FRAME};
 
 use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
-use crate::replays::Replays;
 use crate::subscriber_frames::{KeptRequest, SubscriberState};
 use crate::trace::trace;
 use crate::{HostIndex, Parameters, TraceLevel, get_host_name, parse_host_name};
@@ -64,7 +63,6 @@ pub(crate) struct Clients {
     pub connections: Vec<Connection>,
     pub recorder: Recorder,
     pub safe_payloads: SafePayloads,
-    pub replays: Replays,
     /// Connections that have exceeded their receive limit, and that their node does not yet know of.
     pub overflowed: Vec<ConnectionIndex>,
     /// By recipient and origin, the last value of `Output::report_send_delay`.
@@ -89,7 +87,6 @@ impl Clients {
             connections: Vec::new(),
             recorder: Recorder::new(),
             safe_payloads: SafePayloads::default(),
-            replays: Replays::default(),
             overflowed: Vec::new(),
             send_delay_reports: BTreeMap::new(),
             stream_lag_reports: BTreeMap::new(),
@@ -325,7 +322,6 @@ impl Clients {
         if !connection.has_tail_marker {
             connection.subscriber.position = Some(position);
         }
-        self.replays.record_live_message(self.generations[host], message);
         self.recorder.record_delivery(connection.handle, now.0, send_index, message);
     }
 

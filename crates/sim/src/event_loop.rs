@@ -127,7 +127,6 @@ impl Cluster {
             }
             process.node.handle_datagram(local_time, datagram.source_address, &datagram.bytes, &mut output);
         }
-        output.deliver_replay_pages(&mut process.node, local_time);
         let timeout = process.node.poll_output(local_time, &mut output) - local_time;
         if process.is_restored && process.node.get_state() == State::Searching {
             process.node.set_seed(self.rng.u64(..));

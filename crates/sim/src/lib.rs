@@ -35,7 +35,6 @@ mod random_faults;
 mod random_parameters;
 mod random_run;
 mod reformation_faults;
-mod replays;
 mod replica_faults;
 mod replicas;
 mod requests;
@@ -60,7 +59,6 @@ pub use network::{
 pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};
 pub use random_run::{run_eligible_non_voters, run_seed, run_seed_with_bulk_clients};
-pub use replays::{ReplayId, ReplayResult};
 pub use ring_loss::run_ring_loss;
 pub use simulation::{Report, Simulation};
 pub use snapshot::Snapshot;

@@ -180,7 +180,6 @@ impl Simulation {
         }
         self.drain_connections();
         self.cluster.check_divergences();
-        self.cluster.clients.replays.check_messages();
         for loss in &self.ring_losses {
             let survivors = Vec::from_iter(loss.survivor_names.iter().map(|name| crate::parse_host_name(name)));
             self.cluster.clients.safe_payloads.check_tails(&survivors);

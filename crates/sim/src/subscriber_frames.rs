@@ -27,6 +27,9 @@ pub(crate) enum KeptRequest {
 pub(crate) struct SubscriberState {
     /// That of the last event or PROGRESS before any tail marker.
     pub position: Option<u64>,
+    /// That of the first PROGRESS.
+    start_position: Option<u64>,
+    replayed_count: usize,
     is_live: bool,
     gap: Option<HistoryGap>,
     pub is_registered: bool,
@@ -46,6 +49,8 @@ impl Default for SubscriberState {
     fn default() -> Self {
         Self {
             position: None,
+            start_position: None,
+            replayed_count: 0,
             is_live: false,
             gap: None,
             is_registered: false,
@@ -128,6 +133,17 @@ impl Cluster {
     /// Returns the most bytes of live events that have waited behind the connection's replay.
     pub fn get_max_held_bytes(&self, index: ConnectionIndex) -> usize {
         self.clients.connections[index].subscriber.max_held_bytes
+    }
+
+    /// Returns the position of the connection's first PROGRESS, and the number of its replayed messages.
+    pub fn get_replay_extent(&self, index: ConnectionIndex) -> (Option<u64>, usize) {
+        let subscriber = &self.clients.connections[index].subscriber;
+        (subscriber.start_position, subscriber.replayed_count)
+    }
+
+    /// Changes every message in the history of the daemon on `host`.
+    pub fn corrupt_history(&mut self, host: HostIndex) {
+        self.hosts[host].process.as_mut().expect("the daemon runs").node.corrupt_history();
     }
 
     /// Returns `None` until the connection has had a PROGRESS outside a replay, and then the reason of any gap.
@@ -215,12 +231,14 @@ impl Clients {
             let read_time = frame.len() as f64 / subscriber.replay_bytes_per_second as f64;
             subscriber.read_at = subscriber.read_at.max(now) + Duration::from_secs_f64(read_time);
             subscriber.position = Some(position);
+            subscriber.replayed_count += 1;
             return self.recorder.record_replayed_delivery(connection.handle, now.0, send_index, message);
         }
         trace!(self.trace_level, Clients, now, "d{host} c{index} gets {event:?}");
         match event {
             SubscriptionEvent::Subscription { position, .. } => subscriber.position = Some(position),
             SubscriptionEvent::Progress { position, is_replaying } => {
+                subscriber.start_position.get_or_insert(position);
                 (subscriber.position, subscriber.is_live) = (Some(position), !is_replaying)
             }
             SubscriptionEvent::HistoryUnavailable(reason) => subscriber.gap = Some(reason),

@@ -263,8 +263,6 @@ pub struct Counters {
     pub history_copied_bytes: u64,
     /// Messages that replays have read for local clients.
     pub replayed_message_count: u64,
-    /// Replays of local clients that have ended because messages had expired or were lost.
-    pub history_gap_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

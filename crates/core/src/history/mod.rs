@@ -30,7 +30,7 @@ use downloads::Downloads;
 use offers::Offers;
 use outbox::Outbox;
 pub(crate) use recorder::Recorder;
-pub use replays::{ReplayOutput, ReplayPage, Replays};
+pub(crate) use replays::{ReplayOutput, ReplayPage, Replays};
 use server::Server;
 pub(crate) use store::HistoryStore;
 

@@ -29,7 +29,6 @@ use crate::format::lease_duration::compute_lease_limit;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::format::timeouts::Timeouts;
-use crate::history::{ReplayOutput, Replays};
 use crate::node::admission::Admission;
 use crate::node::discovery::{QuorumMark, compute_quorum_mark};
 use crate::node::host_change::{HostChangeError, find_mismatch};
@@ -249,21 +248,6 @@ impl Node {
         if let Phase::Participating(participant) = &mut self.lifecycle.phase {
             participant.replica.get_history_store_mut().0.corrupt_messages();
         }
-    }
-
-    /// For tests: returns the replays of a daemon that [`Node::can_bind_connections`].
-    pub fn get_replays(&mut self) -> Option<&mut Replays> {
-        let Phase::Participating(participant) = &mut self.lifecycle.phase else { return None };
-        Some(&mut participant.history.replays).filter(|_| participant.delivery.has_seen_quorum)
-    }
-
-    /// For tests: delivers the results of those replays. Call [`Node::poll_output`] after it.
-    pub fn deliver_replay_pages(&mut self, now: Time, output: &mut dyn Output, replay_output: &mut dyn ReplayOutput) {
-        self.run_action(now, output, |lifecycle, _, context| {
-            if let Phase::Participating(participant) = &mut lifecycle.phase {
-                participant.history.replays.deliver_pages(context, replay_output);
-            }
-        });
     }
 
     /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.

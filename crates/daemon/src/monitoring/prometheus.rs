@@ -83,7 +83,6 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("history_sent_bytes", protocol.history_sent_bytes, "Bytes of the history sent for replays and copies."),
         ("history_copied_bytes", protocol.history_copied_bytes, "Bytes of the history copied from other daemons."),
         ("replayed_messages", protocol.replayed_message_count, "Messages read from the history for local clients."),
-        ("history_gaps", protocol.history_gap_count, "Replays of local clients that ended as expired or lost."),
         ("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
         ("sent_datagrams", network.sent_datagram_count, "Datagrams sent."),
         ("sent_bytes", network.sent_bytes, "UDP payload bytes sent."),

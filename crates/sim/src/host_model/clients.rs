@@ -13,6 +13,7 @@ use ordercast_workload::schedule::{Operation, OperationKind, ScheduledSend};
 
 use super::cluster::Environment;
 use super::cpu::Cpu;
+use super::resumption::Resumptions;
 use crate::{HostIndex, get_host_name, parse_host_name};
 
 struct Client {
@@ -58,8 +59,9 @@ pub(super) struct ClientTotals {
 pub(super) struct Clients {
     pub totals: ClientTotals,
     pub last_event_at: Time,
+    pub resumptions: Resumptions,
     host: HostIndex,
-    /// By `ClientKey`.
+    /// By `ClientKey`. The keys of `resumptions` follow.
     clients: Vec<Client>,
     /// The operations that the daemon has not read, each with its time.
     requests: VecDeque<(Time, Operation)>,
@@ -194,16 +196,19 @@ impl Clients {
     }
 
     pub fn record_request_position(&mut self, key: ClientKey) {
+        if key >= self.clients.len() {
+            return;
+        }
         let is_send = self.clients[key].unordered.pop_front().expect("a position has an unordered request");
         self.totals.ordered_send_count += u64::from(is_send);
     }
 
     pub fn confirm_request(&mut self, key: ClientKey, cost_bytes: usize) {
-        self.clients[key].unconfirmed_bytes -= cost_bytes;
+        self.clients.get_mut(key).into_iter().for_each(|client| client.unconfirmed_bytes -= cost_bytes);
     }
 
     pub fn receive_frame(&mut self, environment: &Environment, now: Time, key: ClientKey, frame: &[u8]) {
-        let client = &mut self.clients[key];
+        let Some(client) = self.clients.get_mut(key) else { return self.resumptions.receive_frame(now, key, frame) };
         let handle = client.handle.expect("the node delivers only to open connections");
         self.open_wake_up.event_count += 1;
         self.open_wake_up.client_count += usize::from(client.last_wake_up != self.wake_up_count);
@@ -270,7 +275,7 @@ impl Clients {
     }
 
     pub fn end_client(&mut self, now: Time, key: ClientKey, end: End) {
-        let Some(handle) = self.clients[key].handle.take() else { return };
+        let Some(handle) = self.clients.get_mut(key).and_then(|client| client.handle.take()) else { return };
         self.totals.disconnect_count += u64::from(end != End::Drained);
         self.recorder.iter_mut().for_each(|recorder| recorder.record_end(handle, now.0, end));
     }
@@ -282,6 +287,7 @@ impl Clients {
     /// Whether every request of an open connection is confirmed, and every event read.
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
+            && self.resumptions.is_idle()
             && self.wake_ups.is_empty()
             && self.clients.iter().all(|client| client.handle.is_none() || client.unconfirmed_bytes == 0)
     }

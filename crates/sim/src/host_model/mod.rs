@@ -17,6 +17,7 @@ mod output;
 mod profile;
 mod replay;
 mod report;
+mod resumption;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -25,5 +26,6 @@ mod timeline;
 pub use profile::HostProfile;
 pub use replay::{Recording, ReplayReport};
 pub use report::{LatencyQuantiles, LoadReport, RoleUsage};
+pub use resumption::ResumptionReport;
 pub use run::{LoadOptions, record_load, replay_load, run_load};
 pub use timeline::{Timeline, TimelineRow};

@@ -12,6 +12,7 @@ use super::clients::ClientTotals;
 use super::cluster::ModelCluster;
 use super::cpu::Thread;
 use super::host::HostUsage;
+use super::resumption::ResumptionReport;
 use super::timeline::Timeline;
 
 /// The budgets of the data path, for `workloads/torvane.toml`. See `docs/host-model.md`.
@@ -52,6 +53,7 @@ pub struct LoadReport {
     pub real_member_item_ns: f64,
     /// The cluster's events since the start of the load, by kind and reason.
     pub event_counts: BTreeMap<String, u64>,
+    pub resumption: ResumptionReport,
     /// From the start of the load until its end.
     pub timeline: Timeline,
 }
@@ -123,6 +125,7 @@ impl LoadReport {
                 / 1e3,
             real_member_item_ns: real_member_time.as_nanos() as f64 / member_item_count.max(1) as f64,
             event_counts: count_events(cluster),
+            resumption: ResumptionReport::from_hosts(cluster.hosts.iter().map(|host| &host.clients.resumptions)),
             timeline,
         }
     }
@@ -188,6 +191,9 @@ impl RoleUsage {
 impl Display for LoadReport {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
         self.write_totals(output)?;
+        if self.resumption.connection_count > 0 {
+            writeln!(output, "{}", self.resumption)?;
+        }
         write!(output, "{}", self.path)?;
         self.write_roles(output)?;
         self.write_budgets(output)

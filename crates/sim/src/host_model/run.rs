@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ordercast_checker::{End, Scenario, check_history};
-use ordercast_core::Time;
 use ordercast_core::status::{Role, State};
+use ordercast_core::{Node, Time};
+use ordercast_wire::cursor::Cursor;
+use ordercast_wire::subscription::{Start, Target};
 use ordercast_workload::plan::Plan;
 use ordercast_workload::schedule::{Operation, OperationKind, Schedule};
 use ordercast_workload::workload::Workload;
@@ -41,6 +43,8 @@ pub struct LoadOptions {
     pub drain_timeout: Duration,
     /// Whether the clients' histories are recorded and checked.
     pub is_checked: bool,
+    /// At the end of the warm-up, a second connection of each client on this many hosts resumes from its start.
+    pub resuming_host_count: usize,
 }
 
 struct Run<'a> {
@@ -93,7 +97,7 @@ pub fn replay_load(
     run.cluster.run_in_slices(Time(formed_at));
     run.queue_joins(&plan, host_index..host_index + 1);
     run.cluster.run_in_slices(Time(joined_at));
-    let (usages, _) = run.measure_load(workload)?;
+    let (usages, _) = run.measure_load(&plan, 0)?;
     let replay = run.cluster.replay.expect("a run keeps its replay");
     Ok(replay.build_report(&usages[host_index], workload.message_rate * workload.duration_s))
 }
@@ -142,7 +146,7 @@ impl<'a> Run<'a> {
         ensure!(has_joined, "the initial joins have not ended in {PHASE_TIMEOUT:?}");
         self.end_phase("the clients have joined their groups");
 
-        let (usages, ordered_count) = self.measure_load(&plan.workload)?;
+        let (usages, ordered_count) = self.measure_load(plan, options.resuming_host_count)?;
         self.cluster.recording.iter_mut().for_each(|recording| recording.record_usages(&usages));
 
         self.faults.end_all_faults(&mut self.cluster);
@@ -164,7 +168,11 @@ impl<'a> Run<'a> {
     }
 
     /// Runs the warm-up and the measured interval. Returns the hosts' usages and the ordered sends in the latter.
-    fn measure_load(&mut self, workload: &Workload) -> Result<(Vec<HostUsage>, u64)> {
+    fn measure_load(&mut self, plan: &Plan, resuming_host_count: usize) -> Result<(Vec<HostUsage>, u64)> {
+        let (workload, statuses) = (&plan.workload, self.cluster.iterate_nodes().take(1).map(Node::get_status));
+        let cursor = statuses
+            .filter_map(|status| Some(Cursor { generation: status.generation?, position: status.position }))
+            .next();
         let duration = Duration::from_secs_f64(workload.duration_s);
         let interval_start = self.cluster.now + Duration::from_secs_f64(workload.warmup_s);
         self.cluster.environment.load_start = self.cluster.now;
@@ -172,6 +180,9 @@ impl<'a> Run<'a> {
         self.cluster.begin_pauses();
         self.recorder = TimelineRecorder::new(self.cluster.now);
         self.apply_load(interval_start, "warm-up")?;
+        if resuming_host_count > 0 {
+            self.resume_clients(plan, resuming_host_count, cursor.context("the first daemon has no generation")?);
+        }
         self.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
         let ordered_count = self.apply_load(interval_start + duration, "measured")?;
         Ok((self.cluster.hosts.iter_mut().map(|host| host.end_interval(duration)).collect(), ordered_count))
@@ -191,6 +202,30 @@ impl<'a> Run<'a> {
             for &client_index in &group.members {
                 let operation = Operation { time_us: 0, client_index, group_index, kind: OperationKind::Join };
                 self.cluster.hosts[workload.get_daemon_index(client_index)].clients.queue_operation(now, operation);
+            }
+        }
+    }
+
+    /// Subscribes a further connection to the initial groups of each client on `host_count` hosts, the leaves first.
+    fn resume_clients(&mut self, plan: &Plan, host_count: usize, cursor: Cursor) {
+        let (workload, ModelCluster { now, hosts, environment, .. }) = (&plan.workload, &mut self.cluster);
+        let mut all_targets = vec![Vec::new(); workload.client_count];
+        for (name, group) in environment.group_names.iter().zip(&plan.groups) {
+            group.members.iter().for_each(|&client_index| all_targets[client_index as usize].push(Target::Group(name)));
+        }
+        let mut host_indexes = Vec::from_iter(0..hosts.len());
+        host_indexes.sort_by_key(|&index| hosts[index].get_role() != Some(Role::Leaf));
+        for index in host_indexes.into_iter().take(host_count) {
+            let (host, client_indexes) = (&mut hosts[index], Vec::from_iter(workload.list_client_indices(index)));
+            let node = &mut host.daemon.as_mut().expect("no fault has started").node;
+            for (key, &client_index) in (client_indexes.len()..).zip(&client_indexes) {
+                host.clients.resumptions.resume_client(
+                    *now,
+                    node,
+                    key,
+                    Start::After(cursor),
+                    &all_targets[client_index],
+                );
             }
         }
     }

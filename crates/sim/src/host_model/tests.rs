@@ -27,7 +27,15 @@ fn build_options(profile: HostProfile, workload_overrides: &[&str]) -> LoadOptio
     let overrides = parse_overrides(&[&defaults[..], &["warmup_s=0.2", "duration_s=0.5"], workload_overrides].concat());
     let workload = Workload::load(&path, &overrides).unwrap();
     let drain_timeout = Duration::from_secs(30);
-    LoadOptions { workload, profile, ring_size: Some(3), replica_count: Some(9), drain_timeout, is_checked: true }
+    LoadOptions {
+        workload,
+        profile,
+        ring_size: Some(3),
+        replica_count: Some(9),
+        drain_timeout,
+        is_checked: true,
+        resuming_host_count: 0,
+    }
 }
 
 fn run_on_threads(options: &LoadOptions, thread_count: usize) -> LoadReport {
@@ -181,4 +189,12 @@ fn faults_affect_only_their_targets() {
         assert!(report.event_counts.contains_key("suspension (Silent)"), "{action}: {report}");
         assert_eq!(report.disconnect_count > 0, is_disconnecting, "{action}: {report}");
     }
+}
+
+#[test]
+fn resuming_clients_get_the_messages_of_the_warm_up() {
+    let options = LoadOptions { is_checked: false, ..build_options(load_profile("cloud", &[]), &[]) };
+    let resumption = run_load(&LoadOptions { resuming_host_count: 2, ..options }, &|_, _| {}).unwrap().resumption;
+    assert!(resumption.connection_count > 0 && resumption.durations.len() == resumption.connection_count);
+    assert!(resumption.replayed_count > 0 && resumption.history_unavailable_count == 0, "{resumption}");
 }

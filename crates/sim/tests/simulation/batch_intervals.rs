@@ -26,6 +26,7 @@ fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
         ring_size: Some(3),
         replica_count: Some(15),
         drain_timeout: Duration::from_secs(5),
+        resuming_host_count: 0,
         is_checked: true,
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();

@@ -1,13 +1,14 @@
-//! The history and its replay. Each run's final check compares the replayed messages with the live ones.
+//! The history and its replay. Each run's final check requires that a replay has exactly the messages of the live order.
 
 use std::time::Duration;
 
 use ordercast_core::status::{Counters, Role};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, ReplayId, ReplayResult, Simulation,
+    Cluster, ConnectionIndex, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation,
     WorkloadParameters,
 };
-use ordercast_wire::subscription::HistoryGap;
+use ordercast_wire::cursor::Cursor;
+use ordercast_wire::subscription::{HistoryGap, Prefix, Start, SubscriptionRequest, Target};
 
 use crate::support::{
     MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, disable_followers,
@@ -25,10 +26,24 @@ fn build_follower_parameters() -> Parameters {
     parameters
 }
 
+#[derive(Clone, Copy, Debug)]
+struct ReplayResult {
+    start_position: u64,
+    message_count: usize,
+    gap: Option<HistoryGap>,
+}
+
+fn get_replay_result(cluster: &Cluster, connection: ConnectionIndex) -> Option<ReplayResult> {
+    let (gap, (start_position, message_count)) =
+        (cluster.get_replay_end(connection)?.err(), cluster.get_replay_extent(connection));
+    Some(ReplayResult { start_position: start_position?, message_count, gap })
+}
+
 /// A cluster under a workload, and a position from before that.
 struct HistoryCluster {
     simulation: Simulation,
     cursor: u64,
+    reader_count: usize,
 }
 
 impl HistoryCluster {
@@ -43,12 +58,11 @@ impl HistoryCluster {
         let mut simulation = Simulation::form_cluster(parameters);
         simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
         simulation.run_for(SECOND);
-        simulation.cluster.record_live_messages();
         let cursor = simulation.cluster.get_status(0).position;
         simulation.start_workload(workload);
         simulation.run_for(500 * MILLISECOND);
         simulation.get_workload_mut().mean_interval *= 10;
-        Self { simulation, cursor }
+        Self { simulation, cursor, reader_count: 0 }
     }
 
     fn list_hosts(&self, role: Role) -> Vec<HostIndex> {
@@ -59,15 +73,30 @@ impl HistoryCluster {
         self.simulation.cluster.get_node(host).expect("the daemon runs").get_counters()
     }
 
-    fn wait_for_results(&mut self, replays: &[ReplayId]) -> Vec<ReplayResult> {
+    /// Subscribes a new client after the position `after`, or from the oldest. Each of `patterns` is a group's name, or a
+    /// prefix followed by `*`.
+    fn start_replay(&mut self, host: HostIndex, after: Option<u64>, patterns: &[&str]) -> ConnectionIndex {
+        let build_prefix = |prefix| Target::Prefix(Prefix { prefix, shard_index: 0, shard_count: 1 });
+        let targets =
+            patterns.iter().map(|each| each.strip_suffix('*').map_or(Target::Group(each), build_prefix)).collect();
+        let (cluster, name) = (&mut self.simulation.cluster, format!("reader{}", self.reader_count));
+        self.reader_count += 1;
+        let generation = cluster.get_status(host).generation.expect("the daemon is admitted");
+        let start = after.map_or(Start::Oldest, |position| Start::After(Cursor { generation, position }));
+        let connection = cluster.connect_client(host, &name).expect("an active daemon accepts clients");
+        cluster.request_subscription(connection, &SubscriptionRequest::Subscribe { start, targets });
+        connection
+    }
+
+    fn wait_for_results(&mut self, replays: &[ConnectionIndex]) -> Vec<ReplayResult> {
         let list_results =
-            |cluster: &Cluster| Option::<Vec<_>>::from_iter(replays.iter().map(|&id| cluster.get_replay_result(id)));
+            |cluster: &Cluster| Option::<Vec<_>>::from_iter(replays.iter().map(|&id| get_replay_result(cluster, id)));
         self.simulation.wait_until("the replays have ended", 20 * SECOND, |cluster| list_results(cluster).is_some());
         list_results(&self.simulation.cluster).unwrap()
     }
 
     fn run_replay(&mut self, host: HostIndex, after: Option<u64>, patterns: &[&str]) -> ReplayResult {
-        let replay = self.simulation.cluster.start_replay(host, after, patterns);
+        let replay = self.start_replay(host, after, patterns);
         self.wait_for_results(&[replay])[0]
     }
 
@@ -105,7 +134,7 @@ fn every_role_replays_groups_and_prefixes() {
         let roles = [Role::RingMember, Role::Replica, Role::Leaf];
         for host in Vec::from_iter(roles.iter().filter_map(|&role| cluster.list_hosts(role).pop())) {
             let all_patterns: [&[&str]; 5] = [&["g1"], &["g1*"], &["g2", "g3", "g1*"], ALL_GROUPS, &["unused"]];
-            let start_replay = |patterns| cluster.simulation.cluster.start_replay(host, Some(cluster.cursor), patterns);
+            let start_replay = |patterns| cluster.start_replay(host, Some(cluster.cursor), patterns);
             let replays = all_patterns.map(start_replay);
             let results = cluster.wait_for_results(&replays);
             assert!(results.iter().all(|result| result.gap.is_none()), "d{host}: {results:?}");
@@ -206,9 +235,9 @@ fn replay_waits_for_holders_that_do_not_answer() {
     let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
     let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
     let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
-    let replay = cluster.simulation.cluster.start_replay(leaf, Some(cluster.cursor), ALL_GROUPS);
+    let replay = cluster.start_replay(leaf, Some(cluster.cursor), ALL_GROUPS);
     cluster.simulation.run_for(3 * SECOND);
-    assert_eq!(cluster.simulation.cluster.get_replay_result(replay), None);
+    assert_eq!(cluster.simulation.cluster.get_replay_end(replay), None);
     cluster.simulation.cluster.heal_fault(fault);
     assert_eq!(cluster.wait_for_results(&[replay])[0].gap, None);
     cluster.simulation.finish_run();
@@ -296,10 +325,56 @@ fn clients_of_one_daemon_share_their_reads() {
         |cluster: &HistoryCluster| (0..18).map(|host| cluster.get_counters(host).history_sent_bytes).sum::<u64>();
     cluster.assert_complete_history(leaf);
     let single_bytes = sum_sent_bytes(&cluster);
-    let replays = Vec::from_iter(
-        (0..50).map(|index| cluster.simulation.cluster.start_replay(leaf, Some(cluster.cursor + index), ALL_GROUPS)),
-    );
+    let replays =
+        Vec::from_iter((0..50).map(|index| cluster.start_replay(leaf, Some(cluster.cursor + index), ALL_GROUPS)));
     assert!(cluster.wait_for_results(&replays).iter().all(|result| result.gap.is_none()));
     assert!(sum_sent_bytes(&cluster) < 3 * single_bytes);
     cluster.simulation.finish_run();
+}
+
+/// Replays run during stops, pauses, partitions and losses, and fewer crashes than `commit_copies`.
+fn run_random_faults(seed: u64) {
+    let rng = &mut fastrand::Rng::with_seed(seed);
+    let mut parameters = match rng.u8(..4) {
+        0 => disable_followers(build_ring_parameters(rng.usize(5..=8), 5)),
+        _ => build_follower_parameters(),
+    };
+    (parameters.seed, parameters.settings.commit_copies) = (seed, COMMIT_COPIES);
+    let (host_count, max_failure_count) = (parameters.host_count, parameters.get_tolerated_failure_count());
+    let mut cluster = HistoryCluster::start_workload(parameters, |workload| workload.large_payload_probability = 0.001);
+    let (mut replays, mut crash_count) = (Vec::new(), 0);
+    for _ in 0..10 {
+        let failure_count = rng.usize(1..=max_failure_count);
+        let hosts = rng.choose_multiple(0..host_count, failure_count);
+        let reader = rng.choose_multiple((0..host_count).filter(|host| !hosts.contains(host)), 1)[0];
+        let patterns = rng.choice([ALL_GROUPS, &["g0"], &["g1*", "g2"]]).unwrap();
+        replays.push(cluster.start_replay(reader, Some(cluster.cursor).filter(|_| rng.u8(..4) > 0), patterns));
+        cluster.simulation.run_for(rng.u32(..20) * MILLISECOND);
+        let fault = match rng.u8(..7) {
+            0 if crash_count + 1 < COMMIT_COPIES => {
+                crash_count += 1;
+                Fault::Crash(hosts[..1].to_vec())
+            }
+            1 => Fault::Pause(hosts),
+            2 => Fault::Partition(hosts),
+            3 => build_uniform_loss(Filter::All, 0.03),
+            _ => Fault::Stop(hosts),
+        };
+        let fault = cluster.simulation.cluster.inject_fault(fault);
+        cluster.simulation.run_for(rng.u32(300..360) * MILLISECOND);
+        replays.push(cluster.start_replay(reader, Some(cluster.cursor), patterns));
+        cluster.simulation.run_for(rng.u32(..500) * MILLISECOND);
+        cluster.simulation.cluster.heal_fault(fault);
+        cluster.simulation.run_for(10 * MILLISECOND);
+        cluster.simulation.wait_until_formed();
+        let results = cluster.wait_for_results(&replays);
+        assert!(results.iter().all(|each| each.gap.is_none() && each.message_count > 30), "seed {seed}: {results:?}");
+        replays.drain(..).for_each(|connection| cluster.simulation.cluster.close_connection(connection));
+    }
+    cluster.simulation.finish_run();
+}
+
+#[test]
+fn history_is_complete_under_random_tolerated_faults() {
+    (0..3).for_each(run_random_faults);
 }

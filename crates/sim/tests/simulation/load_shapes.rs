@@ -21,7 +21,15 @@ fn assert_load_is_carried(name: &str, replica_count: Option<usize>, overrides: &
     ];
     let profile = HostProfile::load_preset("delay-only", &network).unwrap();
     let drain_timeout = Duration::from_secs(5);
-    let options = LoadOptions { workload, profile, ring_size: None, replica_count, drain_timeout, is_checked: false };
+    let options = LoadOptions {
+        workload,
+        profile,
+        ring_size: None,
+        replica_count,
+        drain_timeout,
+        is_checked: false,
+        resuming_host_count: 0,
+    };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let report = pool.install(|| run_load(&options, &|_, _| {})).unwrap();
     assert_eq!(report.refused_rate, 0.0, "{report}");

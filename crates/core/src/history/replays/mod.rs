@@ -31,7 +31,7 @@ const MAX_FILTER_BYTES: usize = 32 << 10;
 const MAX_DELIVERED_BYTES_PER_POLL: usize = 512 << 10;
 
 /// Every message of a replay's targets at the positions above `after`, up to and including `through`.
-pub struct ReplayPage<'a> {
+pub(crate) struct ReplayPage<'a> {
     /// The previous page's `through`. In the first page, the requested position or else the start of the history.
     pub after: u64,
     pub through: u64,
@@ -42,7 +42,7 @@ pub struct ReplayPage<'a> {
 }
 
 /// Receives the results of replays.
-pub trait ReplayOutput {
+pub(crate) trait ReplayOutput {
     /// Returns the `max_page_bytes` of the next page. Zero pauses the replay.
     fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage<'_>) -> usize;
 
@@ -57,7 +57,7 @@ enum Purpose {
     Search,
 }
 
-pub struct Replays {
+pub(crate) struct Replays {
     replays: BTreeMap<ClientKey, Replay>,
     directory: Directory,
     /// Whether a failure has removed a source since the last result. A new survey would add it again.
@@ -128,14 +128,13 @@ impl Replays {
 
     /// Delivers a bounded number of the pages and gaps that are ready.
     #[inline]
-    pub(crate) fn deliver_pages(&mut self, context: &mut Context, output: &mut dyn ReplayOutput) {
+    pub fn deliver_pages(&mut self, context: &mut Context, output: &mut dyn ReplayOutput) {
         if !self.has_results {
             return;
         }
         let (mut work_bytes, mut frames, round_number) = (0, Vec::new(), self.round_number);
         self.replays.retain(|&client, replay| {
             if let Some(reason) = replay.gap {
-                context.counters.history_gap_count += 1;
                 output.fail_replay(context.output, client, reason);
                 return false;
             }
