@@ -185,7 +185,7 @@ impl Upstream {
     }
 
     /// The other replicas then remove daemons that this one keeps, so its further items have wrong positions.
-    fn has_diverged(&self) -> bool {
+    pub fn has_diverged(&self) -> bool {
         self.replicated.sequencer.find_divergence(self.incarnation).is_some()
     }
 

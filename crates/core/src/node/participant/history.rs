@@ -10,7 +10,8 @@ use crate::transport::context::Context;
 impl Participant {
     /// A daemon that has diverged or is behind its own past can have messages at wrong positions.
     fn has_valid_history(&self) -> bool {
-        !self.delivery.has_failed && !self.is_rolled_back()
+        let has_diverged = self.replica.get_upstream().is_some_and(|upstream| upstream.has_diverged());
+        !has_diverged && !self.delivery.has_failed && !self.is_rolled_back()
     }
 
     #[inline]
