@@ -32,6 +32,8 @@ use crate::transport::founder_load::is_loaded_founder;
 
 /// The records and items that one poll handles, so that the token waits little.
 const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
+/// A follower has no token, and a busy one would fall behind. See `journal/slowest-percent.md`.
+const MAX_FOLLOWER_APPLIED_BYTES_PER_POLL: usize = 1536 << 10;
 
 pub(crate) struct Upstream {
     pub replicated: ReplicatedState,
@@ -205,7 +207,9 @@ impl Upstream {
         if ring.index.is_some() {
             self.recorder.open_log_shard(now, self.replicated.sequencer.position);
         }
-        self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, items| {
+        let budget_bytes =
+            if ring.index.is_some() { MAX_APPLIED_BYTES_PER_POLL } else { MAX_FOLLOWER_APPLIED_BYTES_PER_POLL };
+        self.replicated.apply_entries(context, ring, budget_bytes, |context, sequencer, items| {
             self.exchange.handle_items(context, sequencer, items, &mut self.streams);
             self.recorder.record_items(context, sequencer, items, &self.exchange.store)
         });

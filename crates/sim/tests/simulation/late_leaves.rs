@@ -229,3 +229,19 @@ fn backoff_of_a_late_leaf_doubles_with_each_suspension() {
     }
     loaded.finish_run().assert_no_disconnect();
 }
+
+/// Every leaf stalls for up to 30 ms at a time, and one for up to 130 ms.
+#[test]
+fn worst_of_many_stalling_leaves_stays_active() {
+    let (mut loaded, leaf) = start_cluster(3, 500);
+    let cluster = &mut loaded.simulation.cluster;
+    let build_pattern = |max_stall| StallPattern {
+        run_time: 20 * MILLISECOND..=60 * MILLISECOND,
+        stall_time: max_stall / 2..=max_stall,
+    };
+    let other_leaves = cluster.list_hosts_with_role(Role::Leaf).into_iter().filter(|&host| host != leaf).collect();
+    cluster.inject_fault(Fault::Stalls(other_leaves, build_pattern(30 * MILLISECOND)));
+    loaded.simulation.run_for(SECOND);
+    loaded.run_fault(Fault::Stalls(vec![leaf], build_pattern(130 * MILLISECOND)), 5 * SECOND);
+    assert_eq!(loaded.finish_run().count_suspensions(), 0);
+}

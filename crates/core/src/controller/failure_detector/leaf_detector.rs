@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::lag_tracker::LagTracker;
 use super::leaf_verdict::{
-    Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_late_threshold,
+    Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_jitter_margin,
+    compute_late_threshold,
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
@@ -161,10 +162,8 @@ impl LeafFailureDetector {
         if conditions.is_link_late {
             self.link_late_until = now + context.get_duration(Timeouts::RECENT_PING_PERIOD);
         }
-        let congestion = Congestion {
-            is_link_busy: self.is_link_busy(context),
-            is_cause_shared: now < self.many_lagging_until.max(self.link_late_until),
-        };
+        let (is_link_busy, is_cause_shared) =
+            (self.is_link_busy(context), now < self.many_lagging_until.max(self.link_late_until));
         let cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
@@ -174,11 +173,12 @@ impl LeafFailureDetector {
             // The cluster, this upstream's other leaves and its own path each show a cause that is not this daemon.
             let own_count = u32::from(is_active_leaf(stream));
             let own_delay = stream.get_peak_delay(now) * own_count;
-            let other_delay = [cluster_total, leaf_total]
-                .map(|(total, count)| total.saturating_sub(own_delay) / count.saturating_sub(own_count).max(1))
-                .into_iter()
-                .fold(conditions.own_path_delay, Duration::max);
-            let late_threshold = compute_late_threshold(context, sequencer, stream, other_delay);
+            let [cluster_delay, leaf_delay] = [cluster_total, leaf_total]
+                .map(|(total, count)| total.saturating_sub(own_delay) / count.saturating_sub(own_count).max(1));
+            let other_delay = conditions.own_path_delay.max(cluster_delay).max(leaf_delay);
+            let jitter_margin = compute_jitter_margin(context, stream, cluster_delay);
+            let congestion = Congestion { is_link_busy, is_cause_shared, jitter_margin };
+            let late_threshold = compute_late_threshold(context, sequencer, stream, other_delay) + jitter_margin;
             if let Some(record) = plan_move(context, sequencer, stream) {
                 control_records.queue_request(record);
             }

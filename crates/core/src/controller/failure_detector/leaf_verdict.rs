@@ -20,6 +20,9 @@ pub(super) const MAX_LAG_LIMIT_COUNT: u32 = 8;
 /// The backoff of a late leaf keeps doubling up to this failure. Each of its returns costs safe messages a late period.
 const MAX_LATE_FAILURE_COUNT: u32 = 8;
 
+/// The worst of hundreds of healthy leaves has this many times the mean jitter.
+const JITTER_FACTOR: u32 = 8;
+
 pub(super) enum LeafVerdict {
     Unchanged,
     Imminent(ChangeKind),
@@ -33,10 +36,19 @@ pub(super) struct Congestion {
     pub is_link_busy: bool,
     /// Whether many daemons have lagged, or this upstream is late itself.
     pub is_cause_shared: bool,
+    /// See [`compute_jitter_margin`].
+    pub jitter_margin: Duration,
 }
 
 fn has_lost_data(context: &Context, stream: &DaemonStream) -> bool {
     stream.channel.sender.lost_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::MAX_LATE_GAP))
+}
+
+/// Returns how much later a healthy leaf can be, if the mean peak delay of the active daemons is `cluster_delay`. Safe messages
+/// wait about as long for some other leaf, so its suspension would gain little.
+pub(super) fn compute_jitter_margin(context: &Context, stream: &DaemonStream, cluster_delay: Duration) -> Duration {
+    let usual_delay = stream.channel.sender.round_trip.get_min() + context.get_duration(Timeouts::USUAL_PEAK_DELAY);
+    (JITTER_FACTOR * cluster_delay.saturating_sub(usual_delay)).min(context.get_duration(Timeouts::MAX_JITTER_MARGIN))
 }
 
 /// Returns the acknowledgement delay above which a daemon is late. `other_delay` is the mean peak delay of the others.
@@ -84,7 +96,8 @@ pub(super) fn assess_active_leaf(
     let daemon = sequencer.get_daemon(stream.attachment.slot);
     let silence_limit = conditions
         .compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect)
-        .max(stream.silence_history.get_min_limit(context));
+        .max(stream.silence_history.get_min_limit(context))
+        .max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + congestion.jitter_margin);
     // A replica that has just lost its role for a fault has already delayed the others.
     let is_recurring = daemon.failure_count > 0
         && daemon.replica_position > 0

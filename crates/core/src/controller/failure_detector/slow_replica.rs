@@ -72,8 +72,8 @@ struct Report {
     /// The part of its score above the threshold, whatever its load explains, and since when there has been one.
     excess_lateness: u32,
     late_since: Option<Time>,
-    /// Whether that excess is large or has lasted.
-    needs_relief: bool,
+    /// Since when that excess is large or has lasted.
+    relief_since: Option<Time>,
     /// Since when the score has been above the threshold.
     excess_since: Option<Time>,
     is_slow: bool,
@@ -129,7 +129,7 @@ impl SlowReplicaDetector {
     }
 
     pub fn needs_relief(&self, slot: Slot) -> bool {
-        self.reports.get(&slot).is_some_and(|report| report.needs_relief)
+        self.reports.get(&slot).is_some_and(|report| report.relief_since.is_some())
     }
 
     /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
@@ -160,7 +160,10 @@ impl SlowReplicaDetector {
             let median_score = compute_median(
                 self.reports.values().map(|report| report.lateness.typical.compute_score(tolerated_delay)),
             );
-            let threshold = MEDIAN_FACTOR * median_score + TOLERATED_SCORE;
+            // On hosts that all have a queue, a member's successor is rarely better for long, unless the member limits the rate.
+            let is_lenient = !is_follower && !is_ring_busy && !sequencer.replicas.followers.is_empty();
+            let threshold =
+                (MEDIAN_FACTOR + BURST_MEDIAN_FACTOR * u32::from(is_lenient)) * median_score + TOLERATED_SCORE;
             let reports = self.reports.iter().filter(|(slot, _)| has_role(slot));
             let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
             for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
@@ -180,8 +183,9 @@ impl SlowReplicaDetector {
                 let may_be_burst = is_follower && score < 2 * threshold + BURST_MEDIAN_FACTOR * median_score;
                 report.excess_lateness = score.saturating_sub(threshold);
                 report.late_since = report.late_since.or(Some(context.now)).filter(|_| score > threshold);
-                report.needs_relief = !(is_marginal || may_be_burst)
+                let needs_relief = !(is_marginal || may_be_burst)
                     || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
+                report.relief_since = report.relief_since.or(Some(context.now)).filter(|_| needs_relief);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
                 let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
@@ -195,13 +199,15 @@ impl SlowReplicaDetector {
                     _ if is_marginal => marginal_duration,
                     // It first loses its leaves, and its next window of pings shows whether that has sufficed.
                     _ if is_follower && delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
-                        context.get_duration(Timeouts::PING_WINDOW) * 3 / 2
+                        let times = report.relief_since.zip(report.excess_since);
+                        let relief_delay = times.map_or(Duration::ZERO, |(relief, excess)| relief - excess);
+                        (relief_delay + context.get_duration(Timeouts::PING_WINDOW) * 3 / 2).min(marginal_duration)
                     }
                     _ => Duration::ZERO,
                 };
                 let has_lasted = report.excess_since.is_some_and(|since| context.now - since >= min_duration);
-                report.is_slow = (has_lasted && (report.needs_relief || is_lossy || is_bottleneck))
-                    || (was_slow && score > threshold / 2);
+                report.is_slow =
+                    (has_lasted && (needs_relief || is_lossy || is_bottleneck)) || (was_slow && score > threshold / 2);
                 if report.is_slow && !was_slow {
                     let daemon = sequencer.get_daemon(slot).identity.name.clone();
                     let Lateness { delay_us, loss_permille } = sustained;

@@ -13,6 +13,10 @@ struct ProgressTarget {
     due_at: Time,
     /// Before this hop the summary can predate the target, and would blame the member that reported first.
     due_hop: u64,
+    /// The least progress of a member when it was set.
+    initial_seq: u64,
+    /// Whether a second member has lagged in applying the log since then.
+    has_common_backlog: bool,
 }
 
 /// Belongs to one epoch.
@@ -45,8 +49,16 @@ impl StalledMemberDetector {
             seq: summary.max_progress_seq,
             due_at: now + 2 * circulation.get_token_timeout(context),
             due_hop: ring.known_hop.saturating_add(3 * ring.get_member_count() as u64),
+            initial_seq: min_seq,
+            has_common_backlog: false,
         });
-        let is_overdue = now >= target.due_at + transfer_time + search_time && ring.known_hop >= target.due_hop;
+        // The intakes keep the pace of the second slowest member, so a burst of joins leaves the slowest one behind.
+        let normal_delay = context.measure_queue_delay(context.get_duration(Timeouts::NORMAL_LAG));
+        target.has_common_backlog |= summary.load.has_intake && summary.load.member_delays[1] >= normal_delay;
+        let is_burst = target.has_common_backlog && min_seq > target.initial_seq;
+        let burst_time = context.get_duration(Timeouts::MAX_LOAD_BURST) * u32::from(is_burst);
+        let is_overdue =
+            now >= target.due_at + transfer_time + search_time + burst_time && ring.known_hop >= target.due_hop;
         // Under a common loss the members take turns at being last, and the search for one entry can be unlucky.
         self.last_member.take_if(|&mut (index, _)| index != stalled_index);
         let (_, last_since) = *self.last_member.get_or_insert((stalled_index, now));

@@ -23,7 +23,8 @@ use crate::{CpuMetrics, Time};
 const MEDIAN_SCORE: f64 = 100.0;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Steal time comes in stalls, so it raises the highest latencies more than a slower core does.
-const STEAL_WEIGHT: f64 = 2.0;
+/// Under load it also moves from host to host within seconds. So these are the weights without clients, and with them.
+const STEAL_WEIGHTS: [f64; 2] = [2.0, 1.0];
 /// A role raises the steal time too. So a leaf's counts as higher by the median of the replicas, up to this.
 const MAX_ROLE_STEAL_PERMILLE: u32 = 100;
 /// A replica's own work causes this [`CpuMetrics::stall_us`]. As much again adds [`MEDIAN_SCORE`].
@@ -137,10 +138,11 @@ impl Scores {
         let replicas = reports.values().filter(|(is_replica, _)| *is_replica);
         let role_steal =
             compute_median(replicas.map(|(_, metrics)| metrics.steal_permille)).min(MAX_ROLE_STEAL_PERMILLE);
+        let steal_weight = STEAL_WEIGHTS[usize::from(sequencer.has_client_groups())];
         let compute_slowness = |&(is_replica, metrics): &(bool, CpuMetrics)| {
             let run_queue = metrics.run_queue_permille.saturating_sub(usual_run_queues[usize::from(is_replica)]);
             let steal = metrics.steal_permille.saturating_add(role_steal * u32::from(!is_replica));
-            let wait_permille = STEAL_WEIGHT * f64::from(steal) + f64::from(run_queue);
+            let wait_permille = steal_weight * f64::from(steal) + f64::from(run_queue);
             ((f64::from(metrics.reference_ns) * (1.0 + wait_permille / 1000.0)) as u32).max(1)
         };
         let median_slowness = f64::from(compute_median(reports.values().map(compute_slowness)));
