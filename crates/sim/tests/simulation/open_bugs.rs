@@ -102,15 +102,15 @@ fn lossy_leaf_is_suspended_within_1_s_with_any_seed() {
     }
 }
 
-/// Bug 2191. The policer passes an eighth of the 1,600 datagrams per second that the leaf uses, and has no queue.
-fn assert_backoff_from_policer(is_inbound: bool) {
-    let datagram_rate = 200;
-    let mut parameters = build_ring_parameters(12, 3);
+/// A leaf uses 1,600 datagrams per second, and the policer has no queue. Requires that no client is disconnected and that half
+/// of `datagram_rate` is used. Returns the passed and the dropped datagrams from 1 s to 3 s after the policer's start.
+fn run_behind_policer(role: Role, seed: u64, (datagram_rate, burst_count): (u32, u32), is_inbound: bool) -> (u64, u64) {
+    let mut parameters = Parameters { seed, ..build_ring_parameters(12, 3) };
     (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(7));
     let mut loaded = LoadedCluster::start_default(parameters);
     let simulation = &mut loaded.simulation;
-    let leaf = *simulation.cluster.list_hosts_with_role(Role::Leaf).last().unwrap();
-    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, Impairment::Policer { datagram_rate, burst_count: 5 });
+    let host = *simulation.cluster.list_hosts_with_role(role).last().unwrap();
+    let rule = LinkRule::impair_inbound(&[host], Filter::All, Impairment::Policer { datagram_rate, burst_count });
     simulation.cluster.inject_fault(Fault::Links(vec![if is_inbound { rule } else { rule.reverse_direction() }]));
     let [start, end] = [SECOND, 2 * SECOND].map(|duration| {
         simulation.run_for(duration);
@@ -121,7 +121,26 @@ fn assert_backoff_from_policer(is_inbound: bool) {
     let description = format!("passed_count = {passed_count}, dropped_count = {dropped_count}");
     assert!(passed_count > datagram_rate.into(), "under half of datagram_rate was used: {description}");
     loaded.finish_run().assert_no_disconnect();
-    assert!(4 * dropped_count < passed_count, "the policer dropped over a fifth of the datagrams: {description}");
+    (passed_count, dropped_count)
+}
+
+#[test]
+fn policer_disconnects_no_client_and_half_of_its_rate_is_used() {
+    for (role, policer) in [(Role::Leaf, (200, 5)), (Role::Leaf, (1000, 50)), (Role::Replica, (500, 5))] {
+        for is_inbound in [true, false] {
+            println!("role = {role:?}, policer = {policer:?}, is_inbound = {is_inbound}");
+            run_behind_policer(role, policer.0.into(), policer, is_inbound);
+        }
+    }
+}
+
+/// Bug 2191.
+fn assert_backoff_from_policer(is_inbound: bool) {
+    let (passed_count, dropped_count) = run_behind_policer(Role::Leaf, 0, (200, 5), is_inbound);
+    assert!(
+        4 * dropped_count < passed_count,
+        "the policer dropped over a fifth: {dropped_count}, and passed {passed_count}"
+    );
 }
 
 #[test]
