@@ -81,10 +81,12 @@ pub(super) fn choose_members(
             reason = ReformationReason::PacketLoss;
         }
         if let Some(index) = find_broken_link(&replies).filter(|_| members == current.members) {
-            let [reporter, successor] = [index, (index + 1) % replies.len()].map(|index| current.members[index]);
-            // A member that also failed to reach its previous successor is the likelier cause.
+            let successor_index = (index + 1) % replies.len();
+            let [reporter, successor] = [index, successor_index].map(|index| current.members[index]);
+            // A member that also failed to reach its previous successor, or that loses more pings, is the likelier cause.
             let is_repeated = link_reporter.replace(reporter.incarnation) == Some(reporter.incarnation);
-            members.retain(|member| *member != if is_repeated { reporter } else { successor });
+            let is_lossier = replies[index].late_permille > replies[successor_index].late_permille;
+            members.retain(|member| *member != if is_repeated || is_lossier { reporter } else { successor });
             reason = ReformationReason::BrokenLink;
         }
     }
