@@ -117,8 +117,11 @@ A reviewer who wrote none of them (a model) read each change against 14315720, a
 | The digest's test | Its senders differ in their first byte | Weaker with the product, whose digest covers 4 bytes of a connection id instead of 8 |
 | `follower_faults`, four conformance tests | Set-up, and libraries that read ahead | The same assertions |
 | `host_scores` (new) | A slow host takes 3 times as long instead of 2, since a move under load needs a higher gain | Real hosts differ by 2, so `member_and_followers_with_half_the_speed_lose_their_roles_under_load` was added |
+| `log_is_not_kept_while_a_learner_loads_the_groups` | The successor, on which the test injects a slow CPU, may be replaced as a slow member. Its suspension, removal or disconnect still fails | The test was wrong: it passed only if the run ended first. The faults and limits are the same |
+| `hosts_ranks_the_ring_member_that_pauses_first` | One pause of 1.5 s and the first table, instead of pauses of 0.5 s until a table passes | A stall omits up to 0.5 s before the next deadline. Proposed by a review (a model) |
+| The three tests of `policers` | The backoff's revert had dropped two of them | **Restored** in `policer_disconnects_no_client_and_half_of_its_rate_is_used`, without the limit on the drops, which is bug 2191 |
 | The checker's P4.6 | If a closed connection's first lost send is safe, only a later safe delivery ends the excuse for a late outage | **A wider excuse,** for [seed 91019798](bug-902-failing-seeds.md). Reviewed (by a model): the recovery from the faults still bounds it, and a history fails it |
-| The property test of the slow readers | The rule is also checked at each step above the limit, as the daemon now does. A disconnect may follow one step after the reader was above it | Required by [2201](bug-2201-limit-does-not-bound-a-stalled-reader.md). Not reviewed |
+| The property test of the slow readers | The rule is also checked at each step above the limit, as the daemon now does. A disconnect may follow one step after the reader was above it | Required by [2201](bug-2201-limit-does-not-bound-a-stalled-reader.md). Reviewed (by a model) as slightly less strict |
 
 Two tests failed on f6e09a69, and then passed only because later changes gave their seeds another course: [regression seed 91019798](bug-902-failing-seeds.md), and
 [`large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue`](bug-2202-short-silence-restarts-large-message.md). Both are traced. `flood_of_1_mib_messages_at_most_doubles_the_p99` passes by 1%.

@@ -78,16 +78,15 @@ fn latency_names_the_host_that_stalls() {
 fn hosts_ranks_the_ring_member_that_pauses_first() {
     let mut cluster = TestCluster::start(3, &["suspicion_timeout_ms=5000", "removal_timeout_ms=600000"]);
     let load = cluster.start_load();
-    // A stall omits the part of a pause before the event loop's next deadline.
-    wait_for_value("a table that starts with daemon-3, and a delay over 250 ms", || {
-        cluster.pause_daemons(&[2]).unwrap();
-        sleep(Duration::from_millis(500));
-        cluster.send_signal(2, Signal::SIGCONT).unwrap();
-        load.wait_for_progress();
-        let table = cluster.run_command(0, &["hosts"], b"");
-        let mut cells = table.lines().nth(1).filter(|line| line.starts_with("daemon-3"))?.split_whitespace();
-        cells.find_map(|cell| cell.strip_suffix("ms")?.parse().ok()).filter(|&delay_ms: &u64| delay_ms > 250)
-    });
+    // A stall omits the part of a pause before the event loop's next deadline, which is at most 0.5 s.
+    cluster.pause_daemons(&[2]).unwrap();
+    sleep(Duration::from_millis(1500));
+    cluster.send_signal(2, Signal::SIGCONT).unwrap();
+    load.wait_for_progress();
+    let table = cluster.run_command(0, &["hosts"], b"");
+    let first_row = table.lines().nth(1).filter(|line| line.starts_with("daemon-3")).expect(&table);
+    let delay_ms = first_row.split_whitespace().find_map(|cell| cell.strip_suffix("ms")?.parse::<u64>().ok());
+    assert!(delay_ms > Some(250), "{table}");
     load.stop_and_check();
 }
 

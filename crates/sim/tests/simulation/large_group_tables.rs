@@ -1,8 +1,8 @@
 //! One client is in more groups than one step of the sequencer changes. The history check verifies all views.
 
 use ordercast_core::Node;
-use ordercast_core::status::{Role, State};
-use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters};
+use ordercast_core::status::{Event, ReformationReason, Role, State};
+use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters, get_host_name};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, has_all_replicas};
@@ -229,7 +229,7 @@ fn log_is_not_kept_while_a_learner_loads_the_groups() {
         simulation.run_for(SECOND);
         let get_log_bytes = |cluster: &Cluster| cluster.get_node(leader).unwrap().get_counters().log_bytes;
         let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
-        simulation.cluster.inject_fault(Fault::SlowCpu(leaves, 5 * MILLISECOND));
+        simulation.cluster.inject_fault(Fault::SlowCpu(leaves.clone(), 5 * MILLISECOND));
         simulation.cluster.inject_fault(Fault::Stop(vec![member]));
         let max_bytes = std::cell::Cell::new(0);
         let duration = simulation.wait_until("the roles are refilled", 5 * SECOND, |cluster| {
@@ -239,6 +239,20 @@ fn log_is_not_kept_while_a_learner_loads_the_groups() {
         assert!(duration > SECOND, "the copy took only {duration:?}");
         // With followers, the payloads are outside the log, and it keeps a long tail for the feeds.
         assert!(replica_count > RING_SIZE || max_bytes.get() < 4 << 20, "the log reached {} bytes", max_bytes.get());
-        table.cluster.finish_run().assert_only_affected(&[member]);
+        // A successor with a slow CPU may be replaced as a slow member, and in no other way.
+        let slow_successor = simulation.cluster.list_ring_members().into_iter().find(|host| leaves.contains(host));
+        let outcome = table.cluster.finish_run();
+        outcome.assert_only_affected(&Vec::from_iter([member].into_iter().chain(slow_successor)));
+        assert!(outcome.list_disconnected_hosts().iter().all(|&host| host == member));
+        let successor_name = slow_successor.map(get_host_name).unwrap_or_default();
+        for reported in outcome.list_events() {
+            match &reported.event {
+                Event::Suspension { daemon, .. } | Event::Removal { daemon, .. } => assert_ne!(*daemon, successor_name),
+                Event::Reformation { reason, removed, .. } if removed.contains(&successor_name) => {
+                    assert_eq!(*reason, ReformationReason::SlowMember)
+                }
+                _ => {}
+            }
+        }
     }
 }
