@@ -124,6 +124,19 @@ impl ControlRecordQueue {
         })
     }
 
+    /// Whether an urgent confirmation round waits for one of the followers' `acks`.
+    pub fn has_urgent_round_ack(
+        &self,
+        sequencer: &Sequencer,
+        mut acks: impl Iterator<Item = (Slot, u64, u64)>,
+    ) -> bool {
+        self.round_urgency.position.is_some_and(|round_position| {
+            let is_missing =
+                |slot| sequencer.acked_positions.get(usize::from(slot)).is_some_and(|&each| each < round_position);
+            acks.any(|(slot, position, _)| position >= round_position && is_missing(slot))
+        })
+    }
+
     /// Decides whether the acknowledgements of the running confirmation round are urgent, and sends its queries.
     pub fn poll_confirmation_round(
         &mut self,

@@ -435,6 +435,7 @@ impl Upstream {
         self.control_records.has_records(sequencer, &self.streams)
             || self.control_records.has_urgent_acks(sequencer, &self.streams)
             || self.feeds.has_control_records(sequencer)
+            || self.control_records.has_urgent_round_ack(sequencer, self.feeds.iterate_acks())
     }
 
     pub(super) fn take_control_records(&mut self, now: Time) -> Vec<ControlRecord> {
