@@ -189,6 +189,12 @@ impl ItemIndex {
         self.unshared_bytes
     }
 
+    /// The part of [`Self::get_unshared_bytes`] that is for payloads outside the log.
+    #[inline]
+    pub fn get_payload_bytes(&self) -> usize {
+        self.payload_bytes
+    }
+
     /// Estimates the bytes that a replica touches to serve these items. It copies few of the payloads outside the log.
     #[inline]
     pub fn estimate_work_bytes(&self) -> usize {

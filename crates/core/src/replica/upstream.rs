@@ -157,7 +157,7 @@ impl Upstream {
     /// The size of the items that some daemon has not acknowledged, and of the payloads without an item.
     pub fn get_retained_bytes(&self) -> usize {
         self.replicated.store.archive.get_byte_count()
-            + self.replicated.store.recent_bytes
+            + self.replicated.store.estimate_recent_bytes(self.exchange.store.estimate_ordered_bytes())
             + self.exchange.store.unordered_bytes
     }
 
@@ -317,7 +317,13 @@ impl Upstream {
         removal.into_iter().for_each(|record| self.control_records.push_record(record));
         self.meter.observe_log(context, &self.replicated);
         self.meter.observe_load(context, conditions.load.unwrap_or_default(), |context| {
-            self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams, &self.replicated.store)
+            self.leaf_detector.measure_load(
+                context,
+                &self.replicated.sequencer,
+                &self.streams,
+                &self.replicated.store,
+                &self.exchange.store,
+            )
         });
     }
 
@@ -465,7 +471,7 @@ impl Upstream {
 
     pub(super) fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
         let ReplicatedState { sequencer, store, .. } = &self.replicated;
-        let mut load = self.leaf_detector.measure_load(context, sequencer, &self.streams, store);
+        let mut load = self.leaf_detector.measure_load(context, sequencer, &self.streams, store, &self.exchange.store);
         load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
         load.has_intake = !self.replicated.sequencer.replicas.followers.is_empty();
         load.merge(self.feeds.measure_load(context, conditions))

@@ -221,10 +221,18 @@ impl LeafFailureDetector {
             && self.progress_tracker.get_stall_time(context, slot) < context.get_duration(Timeouts::MAX_SILENCE_LIMIT)
     }
 
-    pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams, store: &ItemStore) -> Load {
+    pub fn measure_load(
+        &self,
+        context: &Context,
+        sequencer: &Sequencer,
+        streams: &Streams,
+        store: &ItemStore,
+        payloads: &PayloadStore,
+    ) -> Load {
         let now = context.now;
         let has_catch_up = streams.as_slice().iter().any(|stream| self.is_busy_catching_up(context, sequencer, stream));
-        let mut load = Load { memory_percent: measure_memory_percent(context, store, has_catch_up), ..Load::default() };
+        let mut load =
+            Load { memory_percent: measure_memory_percent(context, store, payloads, has_catch_up), ..Load::default() };
         for stream in
             streams.as_slice().iter().filter(|each| !sequencer.suspended_daemons.contains(each.attachment.slot))
         {

@@ -32,14 +32,20 @@ pub(super) struct RetentionLimiter {
 
 /// Returns [`Load::memory_percent`](crate::format::messages::load::Load), which rises from three quarters of the limit to
 /// seven eighths. The archive can fill the limit only with `has_catch_up`, because a failed daemon must stop nobody.
-pub(super) fn measure_memory_percent(context: &Context, store: &ItemStore, has_catch_up: bool) -> u8 {
+pub(super) fn measure_memory_percent(
+    context: &Context,
+    store: &ItemStore,
+    payloads: &PayloadStore,
+    has_catch_up: bool,
+) -> u8 {
     let (retention_bytes, archived_bytes) = (context.config.tuning.retention_bytes, store.archive.get_byte_count());
     let compute_percent = |used_bytes: usize, limit_bytes: usize| {
         (used_bytes.saturating_sub(limit_bytes / 4 * 3).saturating_mul(100) / (limit_bytes / 8).max(1)).min(100) as u8
     };
     let active_limit_bytes = retention_bytes.saturating_sub(archived_bytes).max(MIN_ACTIVE_LIMIT_BYTES);
     let catch_up_percent = if has_catch_up { compute_percent(archived_bytes, retention_bytes) } else { 0 };
-    compute_percent(store.recent_bytes, active_limit_bytes).max(catch_up_percent)
+    let recent_bytes = store.estimate_recent_bytes(payloads.estimate_ordered_bytes());
+    compute_percent(recent_bytes, active_limit_bytes).max(catch_up_percent)
 }
 
 impl RetentionLimiter {

@@ -57,6 +57,8 @@ pub(crate) struct PayloadStore {
     /// Includes each unordered entry, with a position at which its origin was admitted.
     unordered: Vec<(PayloadId, u64)>,
     pub unordered_bytes: usize,
+    /// The size of all `entries`.
+    entry_bytes: usize,
     /// The entries with `is_duty`.
     duty_count: usize,
     /// The entries of this daemon's earlier terms as a replica, each table with the time at which it is freed.
@@ -108,6 +110,11 @@ impl PayloadStore {
         self.entries.get(&id).map(|entry| entry.bytes.clone())
     }
 
+    /// Estimates the memory of the present term's ordered payloads.
+    pub fn estimate_ordered_bytes(&self) -> usize {
+        self.entry_bytes.saturating_sub(self.unordered_bytes) + PAYLOAD_ENTRY_BYTES * self.entries.len()
+    }
+
     pub fn count_payloads(&self) -> usize {
         self.entries.len()
     }
@@ -121,6 +128,7 @@ impl PayloadStore {
             let bytes = get_bytes();
             self.unordered.push((id, known_position));
             self.unordered_bytes += bytes.len();
+            self.entry_bytes += bytes.len();
             Entry::new(bytes, State::Unordered)
         })
     }
@@ -134,8 +142,12 @@ impl PayloadStore {
     pub(super) fn insert_ordered(&mut self, id: PayloadId, bytes: &[u8], is_duty: bool) {
         self.fetched_bytes += bytes.len() + PAYLOAD_ENTRY_BYTES;
         let create_entry = |state| Entry::new(Bytes::copy_from_slice(bytes), state);
-        let entry = self.entries.entry(id).or_insert_with(|| create_entry(State::Ordered { is_duty: false }));
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            self.entry_bytes += bytes.len();
+            create_entry(State::Ordered { is_duty: false })
+        });
         if entry.is_corrupt.get() {
+            self.entry_bytes = self.entry_bytes + bytes.len() - entry.bytes.len();
             *entry = create_entry(entry.state);
         }
         self.mark_ordered(id, || is_duty);
@@ -190,7 +202,9 @@ impl PayloadStore {
 
     #[inline]
     pub(super) fn remove_payload(&mut self, id: PayloadId) {
-        match self.entries.remove(&id) {
+        let entry = self.entries.remove(&id);
+        self.entry_bytes -= entry.as_ref().map_or(0, |entry| entry.bytes.len());
+        match entry {
             Some(Entry { state: State::Ordered { is_duty }, .. }) => self.duty_count -= usize::from(is_duty),
             Some(Entry { bytes, .. }) => self.unordered_bytes -= bytes.len(),
             None => {}

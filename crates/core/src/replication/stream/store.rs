@@ -26,7 +26,9 @@ pub(crate) struct ItemStore {
     recent: VecDeque<ItemIndex>,
     /// The items of `recent` up to this position are freed or archived. They are all in its first index.
     released_position: u64,
-    pub recent_bytes: usize,
+    recent_bytes: usize,
+    /// The part of that for payloads outside the log, which this replica may not have.
+    recent_payload_bytes: usize,
 }
 
 impl ItemStore {
@@ -36,7 +38,14 @@ impl ItemStore {
         // `iterate_after` searches by position.
         assert!(self.recent.back().map_or(self.released_position, ItemIndex::get_last_position) < first.position);
         self.recent_bytes += items.get_unshared_bytes();
+        self.recent_payload_bytes += items.get_payload_bytes();
         self.recent.push_back(items);
+    }
+
+    /// Returns the memory for the items that an active daemon needs, on a replica with `stored_bytes` of ordered payloads.
+    /// Among many followers, each has only a small part of those items' payloads.
+    pub fn estimate_recent_bytes(&self, stored_bytes: usize) -> usize {
+        self.recent_bytes - self.recent_payload_bytes.saturating_sub(stored_bytes)
     }
 
     pub fn from_archive(archive: Archive) -> Self {
@@ -83,6 +92,7 @@ impl ItemStore {
                 }
                 self.released_position = item.position;
                 self.recent_bytes -= item.get_unshared_bytes();
+                self.recent_payload_bytes -= item.get_payload().map_or(0, |(_, byte_count)| byte_count as usize);
                 work_bytes += item.get_memory_bytes();
                 if has_suspended && item.destinations.intersects(suspended) && item.is_needed(sequencer) {
                     let mut destinations = item.destinations.clone();

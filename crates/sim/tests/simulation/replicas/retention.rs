@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use ordercast_core::status::Role;
 use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
 
 use super::setup::{Client, GROUP, ReplicaCluster, SUSPENSION_TIME, build_replica_parameters};
-use crate::support::MILLISECOND;
+use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
 
 const RETENTION_BYTES: usize = 8 << 20;
 
@@ -197,4 +198,34 @@ fn replica_with_a_sender_retains_at_most_the_limit() {
     let total_bytes = origin_bytes + cluster.get_counters(host).retained_bytes as usize;
     let max_bytes = 2 * RETENTION_BYTES + (8 << 20);
     assert!(total_bytes <= max_bytes, "the archive and the origin's copies exceed the limit: {total_bytes} bytes");
+}
+
+/// The leaves of 18 followers send 160 MB while one leaf's acknowledgements are late. Each follower stores a fifth of that.
+#[test]
+fn lagging_leaf_does_not_stop_the_senders_for_payloads_that_no_replica_stores() {
+    let mut parameters = build_ring_parameters(40, 3);
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (3, Some(21));
+    (parameters.settings.suspicion_timeout, parameters.tuning.retention_bytes) = (SECOND, 128 << 20);
+    parameters.settings.max_datagram_bytes = 8900;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(21);
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let connections = Vec::from_iter(leaves.iter().map(|&leaf| simulation.cluster.connect_client(leaf, "c").unwrap()));
+    simulation.cluster.join_group(connections[0], GROUP);
+    simulation
+        .wait_until("the join is ordered", 10 * SECOND, |cluster| cluster.get_unconfirmed_count(connections[0]) == 0);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[0]]));
+    assert!(simulation.cluster.send_message(connections[1], Service::Agreed, &[GROUP], 100));
+    for _ in 0..600 {
+        connections[1..]
+            .iter()
+            .for_each(|&each| _ = simulation.cluster.send_message(each, Service::Agreed, &["empty"], 15_000));
+        simulation.run_for(MILLISECOND);
+    }
+    simulation.run_for(50 * MILLISECOND);
+    let unordered_count: usize =
+        connections.iter().map(|&each| simulation.cluster.count_unordered_requests(each)).sum();
+    assert_eq!((unordered_count, simulation.cluster.get_send_counts().refused), (0, 0));
+    simulation.cluster.heal_fault(pause);
+    simulation.finish_run();
 }
