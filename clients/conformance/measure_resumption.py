@@ -15,6 +15,8 @@ from functools import partial
 from time import perf_counter
 from typing import Any
 
+import ordercast
+
 from measure_failover import DRIVERS, RELEASE_DIRECTORY, print_table, start_cluster, support
 
 # The size and the number of messages. Their frames fit in the receive limit.
@@ -22,7 +24,7 @@ INPUTS = [(100, 1), (100, 200_000), (65_536, 500)]
 # These fit in the send window and in a socket's buffer.
 RESENT_INPUTS = [(100, 1), (100, 200), (65_536, 2)]
 RECEIVE_LIMIT_BYTES = 64 << 20
-RUN_COUNT = 5
+RUN_COUNT = 3
 
 
 class Library:
@@ -34,9 +36,9 @@ class Library:
         options = {"command": "open", "resume": True} if resumes else {}
         self.client.connect(socket_path, receive_limit_bytes=RECEIVE_LIMIT_BYTES, **options)
 
-    def subscribe(self, group: str, source: str) -> None:
+    def subscribe(self, group: str, source: str, cursor: str = "") -> None:
         target = {"prefix": group, "shard_index": 0, "shard_count": 1} if source == "prefix" else group
-        self.client.run_command("subscribe", start="oldest" if source == "replay" else "now", targets=[target])
+        self.client.run_command("subscribe", start=cursor if source == "replay" else "now", targets=[target])
         if source != "replay":
             self.client.receive_type("subscribed" if source == "prefix" else "view")
 
@@ -63,8 +65,10 @@ class Command:
         self.process = self.stack.enter_context(subprocess.Popen(command, bufsize=0, **pipes))
         self.stack.callback(self.process.kill)
 
-    def subscribe(self, group: str, source: str) -> None:
-        self.start_process("listen", "--json", *{"replay": ["--oldest"], "prefix": ["--prefix"]}.get(source, []), group)
+    def subscribe(self, group: str, source: str, cursor: str = "") -> None:
+        self.start_process(
+            "listen", "--json", *{"replay": ["--after", cursor], "prefix": ["--prefix"]}.get(source, []), group
+        )
         if source != "replay":
             self.process.stdout.readline()
             self.process.send_signal(signal.SIGSTOP)
@@ -109,10 +113,14 @@ def time_receive(cluster: Any, driver: list[Any], resumes: bool, source: str, sh
         client, group = create_client(stack, driver, cluster.socket_paths[0], resumes), f"g/{perf_counter()}/"
         if source != "replay":
             client.subscribe(group, source)
+        with ordercast.connect(cluster.socket_paths[0]) as connection:
+            connection.join("cursor")
+            connection.receive()
+            cursor = str(connection.get_last_cursor())
         send_text(cluster, group, *shape)
         start_time = perf_counter()
         if source == "replay":
-            client.subscribe(group, source)
+            client.subscribe(group, source, cursor)
         client.receive_messages(shape[1])
         return perf_counter() - start_time
 

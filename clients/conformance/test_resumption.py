@@ -1,7 +1,11 @@
 """Cursors, replays, prefixes, and the option `resume` of each client."""
 
+import socket
+import struct
+import tempfile
 import threading
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import ordercast
 import pytest
@@ -294,3 +298,23 @@ def test_denied_send_is_reported_once_across_a_crash(start_cluster, connect_clie
     with pytest.raises(ClientError, match="send_denied"):
         client.flush()
     client.flush()
+
+
+@pytest.mark.requires("socket")
+def test_connection_without_a_generation_is_a_failed_attempt(connect_client):
+    """Bug 2362: no successor could learn the outcome of a send between this WELCOME and the notice `no_quorum`."""
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/d.sock", family=socket.AF_UNIX) as listener,
+        ThreadPoolExecutor() as pool,
+    ):
+        client = open_resuming_client(connect_client, listener.getsockname(), ["g"])
+        event = pool.submit(client.receive)
+        listener.settimeout(TIMEOUT)
+        with listener.accept()[0] as stream, stream.makefile("rb") as reader:
+            stream.settimeout(TIMEOUT)
+            hello = reader.read(int.from_bytes(reader.read(4), "little"))
+            welcome = struct.pack("<BQIII4p4sQ", 0x20, 1, 1 << 20, 1 << 20, 60_000, b"c@d", hello[-4:], 0)
+            stream.sendall(struct.pack("<I", len(welcome)) + welcome)
+            assert (event.result()["type"], event.result()["cause"]["reason"]) == ("connect_failed", "no_quorum")
+            assert reader.read() == b""

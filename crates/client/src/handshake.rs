@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use ordercast_wire::DecodeError;
 use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
-    Answer, Grant, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
+    Answer, Grant, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, capability, check_client_name,
 };
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
@@ -17,7 +17,7 @@ use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
 use crate::channel::Channel;
 use crate::fork::ProcessSocket;
 use crate::socket::read_with_descriptors;
-use crate::{ConnectOptions, Connection, Error, Result, example};
+use crate::{ConnectOptions, Connection, Error, NoticeReason, Result, example};
 
 /// Sends one admin query to the daemon at `socket_path` and returns its reply. Both are JSON. It registers no client.
 ///
@@ -58,6 +58,10 @@ pub fn register_client(
     };
     let channel = Channel::new(exchange.stream, options.transport, exchange.descriptors, &welcome)?;
     let grant = welcome.read_grant(&exchange.answer_frame).unwrap_or(Grant { capabilities: 0, generation: 0 });
+    // The notice follows. No successor could learn the outcome of a send that preceded it.
+    if grant.capabilities & capability::RESENDING != 0 && grant.generation == 0 {
+        return Err(Error::Disconnected(NoticeReason::NoQuorum));
+    }
     Ok(Connection::new(channel, &welcome, grant, options.tracks_views))
 }
 

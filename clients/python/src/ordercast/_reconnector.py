@@ -4,7 +4,7 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
-from functools import partial
+from functools import lru_cache, partial
 from time import monotonic
 from typing import Final, TypeVar
 
@@ -56,6 +56,14 @@ def check_application_group(group: _Target) -> _Target:
     if isinstance(group, str) and group.endswith(GROUP_SUFFIX):
         raise ValueError(f"group {group!r} ends with {GROUP_SUFFIX!r}, which is reserved")
     return group
+
+
+@lru_cache(maxsize=4096)
+def _check_destinations(groups: str | tuple[str, ...]) -> str | tuple[str, ...]:
+    """An election attributes each own message and each denial in its group to its pending lease message."""
+    for group in (groups,) if isinstance(groups, str) else groups:
+        check_application_group(group)
+    return groups
 
 
 class Reconnector:
@@ -148,10 +156,7 @@ class Reconnector:
     def send_message(
         self, groups: str | Iterable[str], payload: Payload, service: Service, timeout: float | None
     ) -> Generator[Wait, None, int]:
-        destinations = (groups,) if isinstance(groups, str) else tuple(groups)
-        # An election attributes each own message and each denial in its group to its pending lease message.
-        for group in destinations:
-            check_application_group(group)
+        destinations = _check_destinations(groups if isinstance(groups, str) else tuple(groups))
         frame = _codec.encode_send(service, destinations, payload)
         return self._submit_message(frame, get_deadline(timeout))
 
@@ -258,8 +263,9 @@ class Reconnector:
         return send_ids[0]
 
     def _record_send(self, frame: bytes, send_ids: list[int]) -> None:
-        self._sends.discard_confirmed_sends(self.channel._session)
-        send_ids.append(self._sends.record_send(frame, *self.channel.locate_last_request()))
+        channel = self.channel
+        request_index = channel._session.request_count - (not channel._unwritten)
+        send_ids.append(self._sends.record_send(frame, request_index, channel._last_send_bytes, channel._session))
 
     def _record_change(self, target: Target, is_join: bool, on_change: Callable[[], None]) -> None:
         if is_join and self._member is not None and not self._memberships.is_joined(target):
@@ -349,6 +355,9 @@ class Reconnector:
             if self._resumption is not None:
                 capabilities = _codec.SUBSCRIPTIONS_CAPABILITY | _codec.RESENDING_CAPABILITY
                 self.channel._session.require_capabilities(capabilities)
+                if self.channel._session.generation == 0:
+                    # The notice follows. No successor could learn the outcome of a send that preceded it.
+                    raise DisconnectedError(NoticeReason.NO_QUORUM)
         except BaseException as error:
             self._schedule_attempt()
             is_permanent = isinstance(error, RejectedError) and error.reason in _PERMANENT_REJECTIONS

@@ -23,7 +23,7 @@ class RejoiningChannel(Channel):
         is_request = frame[_codec.LENGTH_BYTES] != _codec.PREDECESSOR
         return (not is_request or self._session.get_refusal(frame) is None) and self._write_frame(frame)
 
-    def locate_last_request(self) -> tuple[int, int]:
+    def _locate_last_request(self) -> tuple[int, int]:
         """Returns its index, and the total request cost after it, even if it is only partly written."""
         session = self._session
         if self._unwritten:
@@ -62,7 +62,7 @@ class RejoiningChannel(Channel):
         elif self._resumption.opening_frames:
             self._resumption.opening_frames.popleft()
         elif frame[_codec.LENGTH_BYTES] == _codec.SEND:
-            request_index, self._last_send_bytes = self.locate_last_request()
+            request_index, self._last_send_bytes = self._locate_last_request()
             self._sends.record_resend(request_index, self._last_send_bytes)
         else:
             self._resumption.changes.popleft()

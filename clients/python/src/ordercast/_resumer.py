@@ -169,12 +169,11 @@ class Resumer(Reconnector):
 
     def _submit_message(self, frame: bytes, deadline: float) -> Generator[Wait, None, int]:
         send_ids: list[int] = []
-        connect_deadline = max(deadline, monotonic() + self._connect_timeout)
+        connect_deadline = deadline if deadline == math.inf else max(deadline, monotonic() + self._connect_timeout)
         while not send_ids:
-            self._require_open()
             if self._calls.request_queue:
                 yield from self.channel._wait_for_earlier_requests(deadline)
-            if self._has_unreported_outcome or self._needs_restoration():
+            if self._is_closed or self._has_unreported_outcome or self._needs_restoration():
                 yield from self._restore_connection(connect_deadline, bool)
             try:
                 yield from self.channel._write_request(frame, deadline, partial(self._record_send, frame, send_ids))

@@ -1,19 +1,14 @@
 """A client's unconfirmed sends, across its connections. It does no I/O."""
 
 from collections import deque
-from typing import NamedTuple
+from typing import TypeAlias
 
 from . import _codec
 from ._session import Outcome, Session
 
-
-class _Entry(NamedTuple):
-    """A send, as the connection that has accepted it has counted it."""
-
-    frame: bytes
-    request_index: int
-    end_bytes: int
-    """That connection's total request cost after it."""
+# A send's frame, and as the connection that has accepted it has counted them, its request index and the total request
+# cost after it. The garbage collector skips a plain tuple, unlike a named one.
+_Entry: TypeAlias = tuple[bytes, int, int]
 
 
 class SendLog:
@@ -33,9 +28,11 @@ class SendLog:
     def is_empty(self) -> bool:
         return not self._submitted and not self.unsent_frames
 
-    def record_send(self, frame: bytes, request_index: int, end_bytes: int) -> int:
+    def record_send(self, frame: bytes, request_index: int, end_bytes: int, session: Session) -> int:
         """Returns the send's id. Nothing may wait to be resent."""
-        entry = tuple.__new__(_Entry, (frame if self._keeps_frames else b"", request_index, end_bytes))
+        if self._submitted and self._submitted[0][2] <= session.confirmed_bytes:
+            self.discard_confirmed_sends(session)
+        entry = (frame if self._keeps_frames else b"", request_index, end_bytes)
         # No signal handler can run between these two statements.
         self.next_send_id += 1
         self._submitted.append(entry)
@@ -43,14 +40,14 @@ class SendLog:
 
     def record_resend(self, request_index: int, end_bytes: int) -> None:
         """The current connection has accepted the first of `unsent_frames`."""
-        entry = _Entry(self.unsent_frames[0], request_index, end_bytes)
+        entry = (self.unsent_frames[0], request_index, end_bytes)
         # No signal handler can run between these two statements.
         del self.unsent_frames[0]
         self._submitted.append(entry)
 
     def discard_confirmed_sends(self, session: Session) -> None:
         submitted = self._submitted
-        while submitted and submitted[0].end_bytes <= session.confirmed_bytes and self.predecessor_frame is None:
+        while submitted and submitted[0][2] <= session.confirmed_bytes and self.predecessor_frame is None:
             submitted.popleft()
 
     def handle_end(self, session: Session) -> range:
@@ -59,7 +56,7 @@ class SendLog:
         if not self._keeps_frames:
             # The daemon discards an incomplete last frame, and its send raises an error.
             first_id = self.next_send_id - len(self._submitted)
-            return range(first_id, first_id + sum(entry.end_bytes <= session.sent_bytes for entry in self._submitted))
+            return range(first_id, first_id + sum(end_bytes <= session.sent_bytes for *_, end_bytes in self._submitted))
         if self._submitted and self.predecessor_frame is None and session.member is not None:
             self._reported_denial_count = session.reported_denial_count
             self.predecessor_frame = _codec.encode_predecessor(session.generation, session.member.connection_id)
@@ -78,6 +75,6 @@ class SendLog:
     def handle_outcome(self, outcome: Outcome) -> None:
         frames = deque[bytes]()
         if (request_count := outcome.request_count) is not None:
-            frames.extend(entry.frame for entry in self._submitted if entry.request_index >= request_count)
+            frames.extend(frame for frame, request_index, _ in self._submitted if request_index >= request_count)
             frames.extend(self.unsent_frames)
         self._submitted, self.unsent_frames, self.predecessor_frame = deque(), frames, None
