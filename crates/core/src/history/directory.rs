@@ -125,6 +125,12 @@ impl Directory {
         !is_waiting || (is_due && !is_attempt)
     }
 
+    /// Returns a position before which the messages have expired or soon will, or else the generation's first.
+    pub fn find_limit_position(&self, context: &Context) -> u64 {
+        let expiring_positions = self.sources.values().map(|source| source.inventory.expiring_position);
+        expiring_positions.fold(self.find_expired_position().max(context.config.initial_counter), u64::max)
+    }
+
     pub fn find_expired_position(&self) -> u64 {
         self.sources.values().map(|source| source.inventory.expired_position).max().unwrap_or(0)
     }

@@ -293,7 +293,12 @@ fn history_stays_within_its_limit_and_the_unused_retention() {
         assert!(counters.history_reach_ms.unwrap() < 300 && (counters.history_eviction_count > 0) == (max_bytes > 0));
         assert_eq!(cluster.run_replay(0, Some(cluster.cursor), ALL_GROUPS).gap, Some(HistoryGap::Expired));
         let result = cluster.run_replay(0, None, ALL_GROUPS);
-        assert!(result.gap.is_none() && (result.message_count > 100) == (max_bytes > 0), "{result:?}");
+        // Without a history, the messages between the subscription and its join have expired too.
+        let is_expected = match max_bytes {
+            0 => result.message_count == 0 && result.gap != Some(HistoryGap::Lost),
+            _ => result.message_count > 100 && result.gap.is_none(),
+        };
+        assert!(is_expected, "{result:?} with max_bytes = {max_bytes}");
         cluster.simulation.finish_run();
     }
 }
@@ -377,4 +382,22 @@ fn run_random_faults(seed: u64) {
 #[test]
 fn history_is_complete_under_random_tolerated_faults() {
     (0..3).for_each(run_random_faults);
+}
+
+/// Bug 2363.
+#[test]
+fn oldest_position_waits_only_for_holders_that_it_needs() {
+    for silent_count in [1, 9] {
+        let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+        let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+        let rule = LinkRule::impair_inbound(&followers[..silent_count], Filter::Kind("History"), Impairment::Loss(1.0));
+        let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        let replay = cluster.start_replay(leaf, None, ALL_GROUPS);
+        cluster.simulation.run_for(2 * SECOND);
+        assert_eq!(cluster.simulation.cluster.get_replay_end(replay).is_some(), silent_count == 1);
+        cluster.simulation.cluster.heal_fault(fault);
+        let result = cluster.wait_for_results(&[replay])[0];
+        assert!(result.gap.is_none() && result.start_position <= cluster.cursor, "{result:?}");
+        cluster.simulation.finish_run();
+    }
 }

@@ -277,16 +277,17 @@ impl Replays {
         let through = self.replays[&leader].span.through;
         let search = self.search.get_or_insert_with(|| OldestSearch::new(&self.directory, through));
         let (next_span, position) = (search.get_next_span(), search.position);
+        let is_final = self.directory.is_complete() || position <= self.directory.find_limit_position(context);
         for replay in self.replays.values_mut().filter(|replay| replay.needs_start) {
             replay.served_number = self.round_number;
             if next_span.is_none() {
-                (replay.span.after, replay.needs_start) = (position.min(replay.span.through), false);
+                replay.set_start(context, position, is_final);
             }
         }
         let create_round = |span| Round::new(context, &self.directory, outbox, (span, Some(Filter::default())), false);
         self.round = next_span.map(create_round).map(|round| (round, Purpose::Search));
         if self.round.is_none() {
-            (self.search, self.has_results) = (None, true);
+            (self.search, self.has_results, self.has_failed_source) = (None, true, false);
         }
     }
 

@@ -1,7 +1,5 @@
 //! The state of one client's replay.
 
-use std::time::Duration;
-
 use hashbrown::HashSet;
 use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
@@ -28,6 +26,13 @@ pub(super) struct Failure {
     first_at: Time,
     pub last_at: Time,
     pub retry_at: Time,
+}
+
+impl Failure {
+    fn new(context: &Context, first_at: Time) -> Self {
+        let delay = context.get_duration(Timeouts::HISTORY_SURVEY_INTERVAL).max((context.now - first_at) / 2);
+        Self { first_at, last_at: context.now, retry_at: context.now + delay }
+    }
 }
 
 pub(super) struct Replay {
@@ -129,6 +134,17 @@ impl Replay {
         scanned_count
     }
 
+    /// Takes the result of a search for the oldest position. Unless that `is_final`, a daemon that has not answered can have
+    /// older messages, and the search is repeated until that daemon would have been removed.
+    pub fn set_start(&mut self, context: &Context, position: u64, is_final: bool) {
+        let first_at = self.failure.map_or(context.now, |failure| failure.first_at);
+        if is_final || context.now - first_at >= context.get_absence_limit() {
+            (self.span.after, self.needs_start) = (position.min(self.span.through), false);
+        } else {
+            self.failure = Some(Failure::new(context, first_at));
+        }
+    }
+
     /// Notes that a round from this replay's position was incomplete, and decides whether that is final.
     ///
     /// The first survey omits the leaves, a segment can move during any one, and a suspended daemon can return.
@@ -146,8 +162,8 @@ impl Replay {
         };
         let reason = if has_expired { HistoryGap::Expired } else { HistoryGap::Lost };
         self.gap = (has_new_survey && elapsed >= wait).then_some(reason);
-        let delay = if has_new_survey { interval.max(elapsed / 2) } else { Duration::ZERO };
-        self.failure = Some(Failure { first_at, last_at: now, retry_at: now + delay });
+        let failure = Failure::new(context, first_at);
+        self.failure = Some(if has_new_survey { failure } else { Failure { retry_at: now, ..failure } });
         self.needs_start = self.is_from_oldest;
     }
 }
