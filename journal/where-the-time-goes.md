@@ -74,3 +74,30 @@ At 70,000 sends/s, `perf` put half of the daemon's time in the kernel. No functi
 ## After the changes of the feeds and the batches
 
 **Question.** Do the changes hold on 400 hosts, where the model cannot judge fewer wake-ups? Do 180,000 sends/s hold, and how long are the waits in checked runs with faults, with a failed zone and with weak uplinks?
+
+The build is 0a083120, on other hosts than above, which were better. "Shared wake-ups" is the later commit 74568ef9. No run refused a send.
+
+| Run | Agreed | Safe | Remark |
+| --- | --- | --- | --- |
+| The probe, twice | 39 / 450, 22 / 317 | | 0.05% and 0.19% lost |
+| 150,000 sends/s, 18 s | 31 / 78 | 96 / 224 | Unchecked |
+| The same with shared wake-ups | 33 / 104 | 92 / 297 | Unchecked. A follower's daemon falls from 0.41 to 0.36 cores, and its wait for a core from 0.33 to 0.15 |
+| 180,000 with shared wake-ups, 14 s | 38 / 88 | 107 / 274 | Unchecked |
+| The same with 128 replicas, and 3 feeds for each member | 40 / 116 | 116 / 307 | Unchecked |
+| `torvane-faults.toml`, 58 s | 34 / 124 | 110 / 449 | **Violates P10.3,** so the figures are not valid: a late leaf was suspended during another's pause. Waits of 410 to 576 ms, and 757 / 920 in the partition |
+| A zone crashes, and restarts after 4 s | 55 / 1,778 | 214 / 2,277 | No violation. Waits of 3.6 s, after the restart |
+
+In the first of our runs, the ordering took 14, 17 and 23 ms for a typical message, and 43, 56 and 82 for the slowest 1%. The safe round took 66 ms, and 147. Weak uplinks were not run.
+
+**What we had missed.** The checker fails a run without faults for any reformation after the warm-up. Each of the four unchecked runs replaced a slow member 8 to 17 s after the formation, and three exchanged members later.
+The placement had been tuned for latency alone. The checker stays as it is, and the roles now [move less](slowest-percent.md).
+
+On 64 hosts at 70,000 sends/s, two alternated runs each gave these figures for a median follower. A higher priority gained nothing there, so its three wins above were chance.
+
+| Variant | Daemon, tunnel in cores | Wait for a core | Agreed p99 |
+| --- | --- | --- | --- |
+| Before 402bd00a | 0.39, 0.35 | 0.25 | 42, 43 |
+| 402bd00a, with fewer batches | 0.40, 0.35 | 0.24 | 35, 54 |
+| Also one wake-up in a quarter of the batch interval | 0.37, 0.31 | 0.21 | 43, 47 |
+| Or one in half of it | 0.33, 0.29 | 0.14 | 30, 45 |
+| 402bd00a at nice -15 | 0.41, 0.35 | 0.24 | 37, 39 |
