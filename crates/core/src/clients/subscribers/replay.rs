@@ -27,6 +27,8 @@ use crate::{ClientKey, CopyBacklog, Output, ResumptionFailure, Time};
 const BLOCKING_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same without such requests. The rule for slow readers then applies to a reader that has stopped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a pass that has taken no longer, the held events wait for much less than a reader's allowed lag, whatever their size.
+const SHORT_PASS_DURATION: Duration = Duration::from_millis(250);
 /// The most unread bytes that a replay causes, unless a message is larger.
 const MAX_UNREAD_BYTES: usize = 2 << 20;
 const SHORT_MEMORY_UNREAD_BYTES: usize = 64 << 10;
@@ -55,11 +57,15 @@ pub(crate) struct Replay {
     /// The connection's id, unless it receives its own messages.
     omitted_sender_id: Option<u64>,
     phase: Phase,
-    /// The position of the first PROGRESS, and that of the last one.
-    positions: Option<(u64, u64)>,
-    replayed_bytes: u64,
-    /// The time of the first poll that has seen `positions`, with that value.
-    last_advance: Option<(Option<(u64, u64)>, Time)>,
+    /// That of the last PROGRESS.
+    position: Option<u64>,
+    /// The start of the last *pass*, which reads up to the daemon's position at that time, its size so far, and that
+    /// of the one before. A size is `usize::MAX` if there is no such pass.
+    pass_started_at: Option<Time>,
+    pass_bytes: usize,
+    previous_pass_bytes: usize,
+    /// The time of the first poll that has seen `position`, with that value.
+    last_advance: Option<(Option<u64>, Time)>,
     is_join_submitted: bool,
     pub(super) join_position: Option<u64>,
     /// Ascending in position. The caller's limits for the client's unread events bound them.
@@ -87,8 +93,10 @@ impl Replay {
             prefixes,
             omitted_sender_id,
             phase: Phase::New,
-            positions: None,
-            replayed_bytes: 0,
+            position: None,
+            pass_started_at: None,
+            pass_bytes: usize::MAX,
+            previous_pass_bytes: usize::MAX,
             last_advance: None,
             is_join_submitted: false,
             join_position: None,
@@ -118,7 +126,7 @@ impl Replay {
             output.record_held_bytes(self.client, self.held_events.get_size() - frame_bytes);
             // The start of the replay has stated these subscriptions.
             let is_repeated = frame_type == SUBSCRIPTION_FRAME
-                && self.positions.is_some()
+                && self.position.is_some()
                 && self.join_position.is_none_or(|join_position| frame_position <= join_position);
             if !is_repeated {
                 output.deliver_frame(self.client, frame);
@@ -148,19 +156,20 @@ impl Replay {
             return 0;
         }
         let position = page.after;
-        if self.positions.is_none() {
+        if self.position.replace(page.through).is_none() {
+            // A direct message can precede the start of the history. No message has the position of the join.
+            self.release_events(output, position - u64::from(self.join_position == Some(position)));
             for prefix in self.prefixes.iter().map(OwnedPrefix::as_prefix) {
                 self.deliver_event(output, SubscriptionEvent::Subscription { position, is_subscribed: true, prefix });
             }
             self.deliver_event(output, SubscriptionEvent::Progress { position, is_replaying: true });
         }
-        self.positions = Some((self.positions.map_or(position, |(first_position, _)| first_position), page.through));
         for frame in page.frames {
             // A message that also has the connection's direct address, or a group of an earlier record, is held too.
             if !self.release_events(output, read_field(frame, 0))
                 && Some(read_field(frame, 1)) != self.omitted_sender_id
             {
-                self.replayed_bytes += frame.len() as u64;
+                self.pass_bytes += frame.len();
                 output.deliver_frame(self.client, frame);
             }
         }
@@ -185,18 +194,17 @@ impl Replay {
         }
     }
 
-    /// Whether the rest up to `live_position` is estimated at half of the reader's limit at most. A reader that is faster than
-    /// its groups then reads it before as many bytes are held.
-    fn is_nearly_current(&self, live_position: u64, limit_bytes: usize) -> bool {
-        self.positions.is_some_and(|(first_position, position)| {
-            u128::from(self.replayed_bytes) * u128::from(live_position.saturating_sub(position))
-                <= (limit_bytes / 2) as u128 * u128::from(position - first_position)
-        })
+    /// Whether the replay has just completed a small pass, or a short one after which the passes no longer shrink. The rest
+    /// is what has been ordered during that pass, which is less if the reader is faster than its groups.
+    fn is_nearly_current(&self, now: Time, limit_bytes: usize) -> bool {
+        let Some(started_at) = self.pass_started_at.filter(|_| self.phase == Phase::Idle) else { return false };
+        self.pass_bytes <= limit_bytes / 2
+            || (self.pass_bytes >= self.previous_pass_bytes && now - started_at <= SHORT_PASS_DURATION)
     }
 
-    fn poll_join(&mut self, context: &mut Context, clients: &mut Clients, live_position: u64, limit_bytes: usize) {
-        let has_advanced = self.last_advance.take_if(|(positions, _)| *positions != self.positions).is_some();
-        let (_, advanced_at) = *self.last_advance.get_or_insert((self.positions, context.now));
+    fn poll_join(&mut self, context: &mut Context, clients: &mut Clients, limit_bytes: usize) {
+        let has_advanced = self.last_advance.take_if(|(position, _)| *position != self.position).is_some();
+        let (_, advanced_at) = *self.last_advance.get_or_insert((self.position, context.now));
         let timeout = match clients.has_requests_behind_join(self.client) {
             false => STALL_TIMEOUT,
             // Those requests must not make the daemon refuse the sends of other clients.
@@ -205,22 +213,18 @@ impl Replay {
         };
         if self.phase == Phase::Failed
             || context.now - advanced_at >= timeout
-            || self.is_nearly_current(live_position, limit_bytes)
+            || self.is_nearly_current(context.now, limit_bytes)
         {
             self.is_join_submitted = true;
             clients.submit_deferred_join(self.client);
         } else if has_advanced && !clients.has_submitted_records(self.client) {
-            // Without other clients, no item would advance `live_position`.
+            // Without other clients, no item would advance the end of the next pass.
             clients.query_position(self.client);
         }
     }
 
     fn get_position(&self) -> Option<u64> {
-        match (self.positions, self.start) {
-            (Some((_, position)), _) => Some(position),
-            (None, Start::After(cursor)) => Some(cursor.position),
-            (None, _) => None,
-        }
+        self.position.or(if let Start::After(cursor) = self.start { Some(cursor.position) } else { None })
     }
 
     /// Returns whether the replay continues. The daemon has handled its items up to `live_position` of `generation`.
@@ -254,22 +258,24 @@ impl Replay {
             _ => {}
         }
         if !self.is_join_submitted {
-            self.poll_join(context, clients, live_position, space.limit_bytes);
+            self.poll_join(context, clients, space.limit_bytes);
         }
         if let Some(join_position) = self.join_position
-            && (self.phase == Phase::Failed || self.positions.is_some_and(|(_, position)| position == join_position))
+            && (self.phase == Phase::Failed || self.position == Some(join_position))
         {
             self.release_events(context.output, u64::MAX);
             return false;
         }
         let page_bytes = self.compute_page_bytes(context.output);
         let end_position =
-            self.join_position.or((!self.is_join_submitted || self.positions.is_none()).then_some(live_position));
+            self.join_position.or((!self.is_join_submitted || self.position.is_none()).then_some(live_position));
         match (self.phase, end_position) {
             _ if page_bytes == 0 => return true,
             (Phase::Idle, Some(end_position)) => {
                 let prefixes = self.prefixes.iter().map(|prefix| Target::Prefix(prefix.as_prefix()));
                 let targets = Vec::from_iter(self.groups.iter().map(|group| Target::Group(group)).chain(prefixes));
+                self.pass_started_at = Some(context.now);
+                self.previous_pass_bytes = std::mem::take(&mut self.pass_bytes);
                 history.start_replay(self.client, self.get_position(), end_position, &targets, page_bytes);
             }
             (Phase::Paused, _) => history.resume_replay(self.client, page_bytes),

@@ -114,11 +114,17 @@ fn new_replica_does_not_diverge_after_a_prefix_has_lost_its_ninth_daemon() {
     assert_eq!(cluster.finish_run().count_events(is_divergence), 0);
 }
 
-/// The replay takes 2 s, in which a join at its start would hold 2 MB.
+/// A join at the start would hold about 0.7 MB. Bug 2361: the first part of the gap has no message of the group.
 #[test]
 fn reader_that_would_exceed_its_limit_joins_once_it_is_nearly_current() {
     let mut cluster = ReplicaCluster::start_default();
     let cursor = obtain_cursor(&mut cluster, 50 * MILLISECOND);
+    for _ in 0..100 {
+        (0..100).for_each(|_| {
+            assert!(cluster.simulation.cluster.send_message(cluster.sender.connection, Service::Agreed, &["other"], 10))
+        });
+        cluster.run_for(5 * MILLISECOND);
+    }
     let mut message_count = send_for(&mut cluster, SECOND);
     let reader = add_subscriber(&mut cluster, "reader", Start::After(cursor), Target::Group(GROUP));
     cluster.simulation.cluster.set_replay_pace(reader.connection, RECEIVE_LIMIT_BYTES, 1_500_000);
@@ -174,6 +180,22 @@ fn position_query_of_an_idle_subscriber_is_no_discarded_request() {
     cluster.simulation.wait_until("the notice", 20 * SECOND, |each| !each.is_open(subscriber.connection));
     assert_eq!(cluster.get_counters(subscriber.host).discarded_request_count, 0);
     cluster.finish_run();
+}
+
+/// Without a history, the replay starts at the daemon's present position. The checker requires ascending positions.
+#[test]
+fn direct_message_before_the_start_of_the_history_precedes_the_replay() {
+    let mut parameters = build_parameters(3);
+    parameters.tuning.history_bytes = 0;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let reader = simulation.cluster.connect_client(0, "reader").unwrap();
+    let address = simulation.cluster.get_direct_address(reader);
+    assert!(simulation.cluster.send_message(reader, Service::Agreed, &[&address], 100));
+    let request = SubscriptionRequest::Subscribe { start: Start::Oldest, targets: vec![ALL_GROUPS] };
+    simulation.cluster.request_subscription(reader, &request);
+    simulation.wait_until("the replay has ended", 5 * SECOND, |cluster| cluster.get_replay_end(reader) == Some(Ok(())));
+    simulation.finish_run();
 }
 
 /// With five hosts and no safe message, no item reaches a daemon whose groups are quiet.
