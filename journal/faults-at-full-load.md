@@ -49,9 +49,51 @@ Nothing was refused, and no other daemon was suspended. The wait has four detect
 - **Fetches for absent leaves** went on at 20,000 per second, one for each round trip of each stream. A suspended daemon's stream now requests nothing until it answers.
   The first version counted that time as a wait for the payload, so a returning leaf was suspended again as `payload_unavailable`.
 
+## Memory
+
+Each replica counted every payload of the unacknowledged items toward its limit, although it stores about an eighth of them. At this load, one active daemon with a lag of 1.5 s therefore slowed and then stopped all senders, and 0.7 s sufficed beside a full archive.
+It now counts at most the payloads that it stores. In the regression test, a leaf pauses while 160 MB are sent: 3,405 sends stayed unordered before, and none does now.
+
+The earlier run with 140 replicas had seemed to fill the members' logs. By reading, no follower can do that, because a member keeps no entry for one. Its flag also stands for [one member's lag](local-flow-control.md#on-400-real-hosts).
+
+## Results
+
+The longest agreed / safe wait of the other clients, in ms. The model ran with all changes up to e841c837, and another seed than above. The real hosts ran 0a083120 once, with the checker. Neither refused a send.
+
+| Fault | `measured` | 400 real hosts |
+| --- | --- | --- |
+| A leaf pauses | | 511 / 566 |
+| A follower pauses | 303 / 335 | |
+| A relay crashes | 430 / 447 | |
+| The leader pauses | 377 / 401 | |
+| A member pauses | | 439 / 446 |
+| A member crashes | 396 / 410 | 513 / 461 |
+| A member stops | | 410 / 449 |
+| Ten daemons are partitioned | 444 / 482 | **757 / 920** |
+| Ten daemons crash | 298 / 305 | 533 / 576 |
+
+The model suspended no other daemon. The real run suspended late leaves throughout, also without a fault, so that a graceful stop seems to cost 410 ms. One such suspension fell into a pause, which failed P10.3.
+The partition's longest wait was not traced. [The restart of a zone](bug-2261-restart-of-a-zone.md) and [weak uplinks](bug-2260-slow-recovery-from-weak-uplinks.md) miss their targets too.
+
+**What stands in the way of 250 ms.** A detection takes 130 to 170 ms, a catch-up about 100, and a safe round beside it 100 to 190. An agreed message waits for all three if its connection has just sent a safe one.
+
+## Overload
+
+| Run | Offered | Ordered | Refused | Suspensions |
+| --- | --- | --- | --- | --- |
+| `measured`, 400 hosts, 7 s, before the model had the fair share | 420,000 | About 290,000 | About 900 | 0 |
+| `measured`, 100 hosts with 24 replicas, 10 s | 259,000, and then 70,000 | 114,000, as while its backlog drains | 990,000, and 3,400 of the next 616,000 | 0 |
+| One machine, 400 daemons with 75 replicas, 10 s, 8e80c272 | 240,000 | | 8,580 of 4.5 million | **4**, not traced |
+
+Every client took part in these overloads, so none of them shows a sender that stays at its usual rate. Such a sender waits in its origin's one queue, for up to 8 s in the model.
+
+Fair queueing among an origin's connections was not built. It would hold each connection's requests once the oldest record is late, and admit them in turn as others are confirmed.
+But the send buffer's limit and the reports of delayed sends both read the age of the oldest record, which would then stay short. They would need the age of the held requests too.
+
 ## 2,000 daemons
 
 Each daemon counted all daemons for each admission, which made a formation cubic. In the model that was 125 core-seconds, and it is 38 with an incremental count. The virtual time is about 4 s, and `torvane-light.toml` then has a p99 of 12 / 22 ms on `cloud` with 36 replicas.
+On one machine of 32 cores, 2,000 real daemons formed a cluster in 43 s before that change.
 With 150 replicas the model needed over 39 GB for the initial joins, and we ended it.
 
 ## What failed

@@ -109,4 +109,4 @@ All daemons and the generator shared 4 cores of a machine with other work, and t
 | At 26 ms, 60,000 offered | | 35,000 to 54,000 | `cluster_lag` held 43 to 48% of the time, and one run had a suspension |
 | At 60 ms, 30,000 offered | | All | 358 / 725 ms |
 
-So only the simulator has shown the full rates of the hot origin with 27 replicas, and of 26 ms. Whether the streams lag there for CPU time or for their congestion windows is not known.
+The limit there was CPU time. On an idle machine of 32 cores, 8e80c272 accepted all sends of the three workloads at their [full rates](../docs/performance.md#skew-distance-and-size).
