@@ -318,3 +318,14 @@ def test_connection_without_a_generation_is_a_failed_attempt(connect_client):
             stream.sendall(struct.pack("<I", len(welcome)) + welcome)
             assert (event.result()["type"], event.result()["cause"]["reason"]) == ("connect_failed", "no_quorum")
             assert reader.read() == b""
+
+
+def test_request_waits_for_the_first_connection(start_cluster, connect_client):
+    cluster = start_cluster()
+    cluster.kill_daemon(0)
+    client = open_resuming_client(connect_client, cluster.socket_paths[0], ["g"])
+    with pytest.raises(ClientError, match="timeout"):
+        client.flush(timeout=0.3)
+    cluster.restart_daemon(0)
+    client.send(["g"], b"first")
+    assert client.receive_payload() == b"first"

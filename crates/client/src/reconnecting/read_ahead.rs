@@ -20,7 +20,8 @@ pub struct Entry {
 pub struct ReadAhead {
     entries: VecDeque<Entry>,
     event_bytes: usize,
-    pub max_event_bytes: usize,
+    /// `None` before the first connection, when there is at most one event.
+    pub max_event_bytes: Option<usize>,
     /// The denied sends that no call has reported.
     denial_count: u64,
     /// Whether the current connection accepts no more requests, although its events have not ended.
@@ -94,7 +95,8 @@ impl ReconnectingConnection {
         self.owner.require_owner()?;
         let mut has_read = false;
         while self.needs_read_ahead() {
-            if self.read_ahead.event_bytes > self.read_ahead.max_event_bytes && !self.read_ahead.is_discarding {
+            let ReadAhead { event_bytes, max_event_bytes, is_discarding, .. } = self.read_ahead;
+            if max_event_bytes.is_some_and(|max_bytes| event_bytes > max_bytes) && !is_discarding {
                 return Err(Error::ReceiveBufferFull);
             }
             let (cursor, generation) = (self.get_stream_cursor(), self.generation);
