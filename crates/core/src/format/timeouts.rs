@@ -76,7 +76,7 @@ impl Timeouts {
     /// That margin for a leaf that has just lost data.
     pub const LOSSY_LATE_MARGIN: Timeout = Timeout::from_millis(5);
     /// The others' peak delay beyond the round trip and this is *jitter*, which raises a leaf's limits by up to the margin.
-    pub const USUAL_PEAK_DELAY: Timeout = Timeout::from_millis(10);
+    pub const USUAL_PEAK_DELAY: Timeout = Timeout::from_millis(7);
     pub const MAX_JITTER_MARGIN: Timeout = Timeout::from_millis(120);
     /// A longer path makes a leaf late too, once that has failed.
     pub const MAX_PATH_DELAY: Timeout = Timeout::from_millis(40);

@@ -21,7 +21,7 @@ pub(super) const MAX_LAG_LIMIT_COUNT: u32 = 8;
 const MAX_LATE_FAILURE_COUNT: u32 = 8;
 
 /// The worst of hundreds of healthy leaves has this many times the mean jitter.
-const JITTER_FACTOR: u32 = 8;
+const JITTER_FACTOR: u32 = 12;
 
 pub(super) enum LeafVerdict {
     Unchanged,

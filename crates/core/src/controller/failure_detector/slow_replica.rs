@@ -11,6 +11,7 @@ use crate::base::daemon_set::Slot;
 use crate::format::messages::probes::{Lateness, LatenessReport};
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
+use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -137,8 +138,10 @@ impl SlowReplicaDetector {
         &mut self,
         context: &mut Context,
         sequencer: &Sequencer,
-        is_ring_busy: bool,
+        conditions: &RingConditions,
     ) -> Vec<SlowReplica> {
+        let is_ring_busy = conditions.is_ring_busy;
+        let has_headroom = !is_ring_busy && conditions.load.is_some_and(|load| !load.is_overloaded());
         self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
         let replica_count = self.reports.len() as u64;
         for (&slot, report) in &mut self.reports {
@@ -161,7 +164,7 @@ impl SlowReplicaDetector {
                 self.reports.values().map(|report| report.lateness.typical.compute_score(tolerated_delay)),
             );
             // On hosts that all have a queue, a member's successor is rarely better for long, unless the member limits the rate.
-            let is_lenient = !is_follower && !is_ring_busy && !sequencer.replicas.followers.is_empty();
+            let is_lenient = !is_follower && has_headroom && !sequencer.replicas.followers.is_empty();
             let threshold =
                 (MEDIAN_FACTOR + BURST_MEDIAN_FACTOR * u32::from(is_lenient)) * median_score + TOLERATED_SCORE;
             let reports = self.reports.iter().filter(|(slot, _)| has_role(slot));

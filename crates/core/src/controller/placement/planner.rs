@@ -368,9 +368,9 @@ impl Planner {
         circulation: &Circulation,
     ) -> Option<(Peer, ReformationReason)> {
         let sequencer = &*leader.sequencer;
-        let is_ring_busy = circulation.get_conditions(context).is_ring_busy;
+        let conditions = circulation.get_conditions(context);
         let (followers, members): (Vec<_>, Vec<_>) =
-            (self.slow_replicas.list_slow_replicas(context, sequencer, is_ring_busy))
+            (self.slow_replicas.list_slow_replicas(context, sequencer, &conditions))
                 .into_iter()
                 .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
         if let Some(record) = self.poll_slow_followers(context, sequencer, circulation, &followers) {
