@@ -401,3 +401,18 @@ fn oldest_position_waits_only_for_holders_that_it_needs() {
         cluster.simulation.finish_run();
     }
 }
+
+/// An expected failure for bug 2364. A suspended holder never applies the last items that list it.
+#[test]
+#[should_panic(expected = "gap: Some(Lost)")]
+fn history_survives_a_pause_of_a_whole_holder_group() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    cluster.simulation.get_workload_mut().mean_interval = MILLISECOND / 10;
+    cluster.simulation.run_for(50 * MILLISECOND);
+    let pause = cluster.simulation.cluster.inject_fault(Fault::Pause(cluster.list_hosts(Role::Replica)));
+    cluster.simulation.get_workload_mut().mean_interval = 5 * MILLISECOND;
+    cluster.simulation.run_for(600 * MILLISECOND);
+    cluster.simulation.cluster.heal_fault(pause);
+    cluster.simulation.wait_until_formed();
+    cluster.assert_complete_history(0);
+}
