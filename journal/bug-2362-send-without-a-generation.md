@@ -14,5 +14,5 @@
 
 **Tests.** `test_connection_without_a_generation_is_a_failed_attempt` has a mock daemon that delays the notice. It failed in all four socket implementations without the fix.
 
-**A second bug** appeared once the attempts failed. Rust's bound on the events that a request reads ahead was 0 until the first connection, so one `ConnectFailed` made each request fail with `ReceiveBufferFull`.
+**Bug 2365** appeared once the attempts failed. Rust's bound on the events that a request reads ahead was 0 until the first connection, so one `ConnectFailed` made each request fail with `ReceiveBufferFull`.
 No test had made a request before its daemon's start. `test_request_waits_for_the_first_connection` does, and failed in the four Rust implementations.
