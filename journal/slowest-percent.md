@@ -67,9 +67,24 @@ Two thirds are the wake-ups of the worst of 91 followers and 300 leaves, and it 
 | A second source of the log for each follower behind a relay | Not built. From the traced arrivals, the earlier of two relays would take 4.0 / 18 instead of 4.8 / 23 ms, and the last follower 18 instead of 20. It would add a third to those followers' input |
 | Snapshots from another replica than the leader | Not built. It needs a second path for the checks of a copy, and fewer exchanges remove most snapshots |
 
+## On 400 hosts again
+
+With these changes and longer batch intervals, one unchecked run had 31 / 78 ms for agreed messages and 96 / 224 for safe ones, and a `safe_round` of 63 / 151. The probe's p99 on those hosts was 317 and 450. They were other hosts than before, and no run there lacked the keepalives.
+
+But the checker rejects a reformation without a fault, and a suspension during another daemon's pause. Both still occurred. The changes below have run only in the simulator, whose model of hosts shows neither.
+
+| Seen in five runs | Cause | Change |
+| --- | --- | --- |
+| Up to 0.6 suspensions per second, of leaves with a mean round trip of 16 ms. The round's p99 was the same with 2 as with 10 | The worst of 300 leaves has far more than twice the mean jitter | Both limits of a leaf grow by 12 times the mean jitter, up to 120 ms. The factor is an estimate, from the model's mean peak delay of 18 ms |
+| A member left as slow during the initial joins of every run | Probably, the intakes keep the pace of the second slowest member, and the slowest then looks stalled | One that advances has 2 s more while a second one lags. No test has that case |
+| A member left for pings of 19 ms | The median was over 3 ms | Without a backlog, its threshold has six medians instead of two |
+| Up to 2 members in a run and 0.4 followers per second were exchanged | Steal time of 250 to 390‰, on hosts that had had 10 | Under load it has half the weight. Higher gains were tried first, and kept a host of half the speed in its role |
+
+In the model, a follower with far more steal time than its score had shown still fell behind until its demotion. A budget of 1.5 MiB for each poll of a follower lowered the agreed p99 of two such runs from 453 and 240 to 213 and 158.
+
 ## Stalling hosts and weak uplinks
 
-Seed 1, with the changes above.
+Seed 1, before the changes of the previous section.
 
 | Hosts | Warm-up | Agreed | Safe | Role changes |
 | --- | --- | --- | --- | --- |
@@ -77,4 +92,4 @@ Seed 1, with the changes above.
 | A tenth pause for 50 ms every 300 ms, and only the others count | 10 s | 41 / 93 | 121 / 162 | 10 exchanges after 6 s, and one suspension |
 | A quarter have uplinks of 250 Mbit/s | 5 s | 55 / 856 | 658 / 1,082 | 24 slow followers and 2 members |
 
-With weak uplinks the ordered rate stays within about a tenth of the load, but the backlog lasts for over 6 s. The load's start excuses every queue for 2 s, only a sixth of the replicas may leave at once, and no score shows a leaf's uplink.
+With weak uplinks the ordered rate was 131,000 to 147,000 in the first four seconds and then full, but the backlog lasts for over 6 s ([bug 2260](bug-2260-slow-recovery-from-weak-uplinks.md)). The load's start excuses every queue for 2 s, only a sixth of the replicas may leave at once, and no score shows a leaf's uplink.
