@@ -207,11 +207,11 @@ All hosts had equal scores, so no random run exchanged a role. From seed 100,000
 
 | Seeds | Runs with a surplus follower | Failures |
 | --- | --- | --- |
-| 3,000 of all kinds | 184 | 0 |
+| 4,500 of all kinds | 278 | 0 |
 | 400 with faults of followers | 347 | 0 |
-| 600 with `--operations` | 24 | 1 |
+| 1,700 with `--operations` | 83 | 2 |
 
-That one, 100000191, has no follower, and is a gap in the checker's excuses. Two of four daemons paused for 14 s, and the other two restarted. The paused ones then waited `removal_timeout` for their lost generation, as documented,
+One was [2204](bug-2204-history-delays-a-majoritys-restart.md). The other, 100000191, has no follower, and is a gap in the checker's excuses. Two of four daemons paused for 14 s, and the other two restarted. The paused ones then waited `removal_timeout` for their lost generation, as documented,
 and a client that connected meanwhile got `no_quorum`. `find_late_abandonment` excuses that only if another generation was founded during the pause, for which two hosts are too few. The excuse was not widened.
 
 ### The retention check
