@@ -12,6 +12,7 @@ target/simulation/examples/load --few-groups --weak-uplinks 0.25 --warmup-s 0 --
 | `measured`, 1, b6e31d40 | 3 s, except for one half second | 118,000 | 3.2 | 2 |
 | `measured`, 1, a83a7a23 | Not in 6.5 s | 45,000 | 3.5 | 4 |
 | `measured`, 2, a83a7a23 | Not in 6 s | 102,000 | 3.6 | 4 |
+| `measured`, 1, 4f314a54 | Not in 6 s | 109,000 in a whole second | Over 1.2 | 2 |
 
 No real hosts were shaped. There is no test, because a run takes about 4 core-minutes.
 
