@@ -49,7 +49,7 @@ The origin gets the first item of every round, so it now subtracts the rounds. A
 The estimate assumed one copy for each other ring member. With followers, the upstream sends a large message to its backups, the extra replica and its column, which on a ring of 5 is 6 copies instead of 4.
 In the simulator, a flood of 1 MiB messages raised the others' p99 from 12.4 to 25.1 ms, above the limit of twice. Counting those copies admits 6 messages per second instead of 9, and gives 24.6 ms. A ring of 9 is unaffected.
 
-Later changes of the timing made that 25.2 ms, against a limit of 25.07. Of 13,461 deliveries, 141 took 24 ms or more, and about four fifths of those had the flooder's upstream at one end. They coincide with the seven large messages that were submitted in that second.
+Later changes of the timing made that 25.2 ms, against a limit of 25.07. Of 13,461 deliveries, 141 took 24 ms or more, and about 70% of those had the flooder's upstream at one end. They coincide with the seven large messages that were submitted in that second.
 Sending the extra replica's copy only after a backup's answer gave 25.4 ms, and was not kept. By reading, a fix must let small messages pass a large one on a link, and bound what all links queue together.
 A shorter `OVERSIZE_BURST` would probably pass the test, but only by moving the seventh message out of the measured second, so it was not tried.
 The margin is small, because the wait probably follows the length of one burst more than their rate. Sending such a batch in paced parts would shorten it, and is not built.
