@@ -16,7 +16,7 @@ const BUDGET_SPACING: Duration = Duration::from_micros(333);
 /// The excess over the budget, divided by this, limits the base interval.
 const EXCESS_PER_INTERVAL: u32 = 16;
 const MAX_BASE_INTERVAL: Duration = Duration::from_millis(4);
-/// Below this base interval, a daemon has the capacity for each ping.
+/// Below this base interval, a daemon has the capacity for each ping and each wake-up.
 const MIN_PACED_INTERVAL: Duration = Duration::from_millis(1);
 /// A message passes followers about six times, and waits half of this each time.
 const MAX_WAKE_UP_INTERVAL: Duration = Duration::from_millis(1);
@@ -45,7 +45,9 @@ impl BatchPacer {
     /// The steps balance at the 60th percentile, so a minority of slow peers does not lengthen the others' intervals.
     #[inline]
     pub fn record_queueing_delay(&mut self, delay: Duration) {
-        self.path_interval = match delay > NORMAL_QUEUEING_DELAY + self.path_interval {
+        // Each end defers its input by half a wake-up interval on average. Counting that would sustain the intervals.
+        let normal_delay = NORMAL_QUEUEING_DELAY + self.get_wake_up_interval();
+        self.path_interval = match delay > normal_delay + self.path_interval {
             true => (self.path_interval + 3 * PERCENTILE_STEP).min(MAX_BASE_INTERVAL),
             false => self.path_interval.saturating_sub(2 * PERCENTILE_STEP),
         };
@@ -61,7 +63,7 @@ impl BatchPacer {
     /// batches that leave together wake the network's threads once.
     #[inline]
     pub fn get_wake_up_interval(&self) -> Duration {
-        (self.base_interval / 2).min(MAX_WAKE_UP_INTERVAL)
+        self.base_interval.saturating_sub(MIN_PACED_INTERVAL).min(MAX_WAKE_UP_INTERVAL)
     }
 
     /// `apply_lag` is how long the oldest unapplied entry has been deliverable.

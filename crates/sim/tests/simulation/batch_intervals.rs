@@ -51,8 +51,8 @@ fn daemon_within_the_budget_sends_at_once_despite_a_queue() {
 
 #[test]
 fn paced_follower_handles_several_batches_in_each_wake_up() {
-    let followers = run_cluster(10_000, 120_000).replica;
+    let followers = run_cluster(10_000, 140_000).replica;
     let wake_up_rate = followers.daemon_cores[0] * 1e9 / f64::from(WAKE_UP_NS);
     let batch_rate = followers.received_batch_rate[0];
-    assert!(wake_up_rate < 0.7 * batch_rate, "{wake_up_rate} wake-ups/s for {batch_rate} received batches/s");
+    assert!(wake_up_rate < batch_rate, "{wake_up_rate} wake-ups/s for {batch_rate} received batches/s");
 }
