@@ -101,3 +101,7 @@ On 64 hosts at 70,000 sends/s, two alternated runs each gave these figures for a
 | Also one wake-up in a quarter of the batch interval | 0.37, 0.31 | 0.21 | 43, 47 |
 | Or one in half of it | 0.33, 0.29 | 0.14 | 30, 45 |
 | 402bd00a at nice -15 | 0.41, 0.35 | 0.24 | 37, 39 |
+
+## With stable roles
+
+**Question.** Do checked runs of 60 s pass, with and without faults, now that the roles move less? What does that cost in latency, and do 180,000 sends/s hold for 60 s? The model has no steal time that is as uneven as that of real hosts.
