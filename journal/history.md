@@ -73,6 +73,12 @@ Those runs cannot resolve 5%. The cost on separate hosts was not measured.
 
 170 seeds of `run_random_faults` had no gap and no violation. Omitting every seventh selected message in the server makes the checker fail them.
 
+### An untraced failure
+
+With the constant target, a rolling restart of 400 daemons on one machine at 60,000 sends/s gave 83 clients of one daemon `expired`. Each daemon had 80 MB, or about 23 s. The logs were not kept.
+The likely cause is a collapsed window: the exit then waits its 10 s for the handover, and the replay is slower than the expiry. **That was not reproduced.** 32 daemons with the same reach, on 3 saturated cores, passed with either target.
+Their stops took 1 s in the median, and up to 7 and 11 s. `bench` now divides its budget by twice the replicas instead of by all daemons, which gives that run the default 60 s.
+
 ## Wrong guesses
 
 - **A constant target of 5 ms for the window's delay.** A busy host has that delay without any reads, so the window fell to one datagram. With real daemons on saturated cores, 150 clients needed 5 to 10 s, and a stopping follower 2 to 4 s, though much of that was the run queue. The target now grows as the window shrinks. Only a unit test shows that gain.

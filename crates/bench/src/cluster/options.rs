@@ -10,7 +10,7 @@ use crate::overrides::Override;
 use crate::process::CpuList;
 
 pub(super) const KEY_FILE_NAME: &str = "cluster.key";
-/// The histories of a host's daemons together take at most its memory divided by this.
+/// A host's daemons share its memory divided by this for their histories.
 const HISTORY_MEMORY_DIVISOR: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -90,8 +90,10 @@ impl ClusterOptions {
             ..defaults
         };
         let local_count = self.placement.as_ref().map_or(self.daemon_count, |placement| placement.local_indices.len());
+        // A leaf has a history only for a minute after it was a replica, or has taken that of a stopping one.
+        let store_count = self.replica_count.map_or(local_count, |count| local_count.min(count.saturating_mul(2)));
         let history_budget_bytes = rustix::system::sysinfo().totalram as usize / HISTORY_MEMORY_DIVISOR;
-        config.limits.history_bytes = config.limits.history_bytes.min(history_budget_bytes / local_count.max(1));
+        config.limits.history_bytes = config.limits.history_bytes.min(history_budget_bytes / store_count.max(1));
         for change in &self.daemon_overrides {
             let document = change.apply_to(toml::Table::try_from(&config)?)?;
             config = document.try_into().with_context(|| format!("cannot set {change} in the daemon configuration"))?;
