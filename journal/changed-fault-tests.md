@@ -134,3 +134,8 @@ Both failed once on an overloaded machine. These changes have had no review.
 | --- | --- | --- |
 | `failures_of_a_minority_and_of_a_majority_show` | It selected a ring member that a respread then replaced, so it killed no majority | It runs `ordercast wait` before the selection |
 | `hosts_ranks_the_ring_member_that_pauses_first` | The first table with the paused host on top showed 150 ms for a pause of 500 ms, probably because a stall omits the time before the next deadline | It repeats the pause until one table has that host on top and over 250 ms |
+
+## A test of the history
+
+`history_stays_within_its_limit_and_the_unused_retention` required that a replay from the oldest position has no gap, even with `history_bytes = 0`. A message between that subscription and its join is then in no history, so `expired` is correct.
+That case now accepts no gap or `expired`, and requires that nothing is replayed. An independent review narrowed it to those two results.

@@ -295,7 +295,7 @@ fn history_stays_within_its_limit_and_the_unused_retention() {
         let result = cluster.run_replay(0, None, ALL_GROUPS);
         // Without a history, the messages between the subscription and its join have expired too.
         let is_expected = match max_bytes {
-            0 => result.message_count == 0 && result.gap != Some(HistoryGap::Lost),
+            0 => result.message_count == 0 && matches!(result.gap, None | Some(HistoryGap::Expired)),
             _ => result.message_count > 100 && result.gap.is_none(),
         };
         assert!(is_expected, "{result:?} with max_bytes = {max_bytes}");
