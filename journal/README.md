@@ -69,6 +69,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The transport for bulk data](transport.md)
 - [UDP transport](udp-transport.md)
 - [One clock for each link](link-clock.md)
+- [Less work for the busiest hosts](busiest-hosts.md)
 - [Keepalives on idle paths](keepalives.md)
 - [Datagram encryption](datagram-encryption.md)
 - [The event loop](event-loop.md)

@@ -139,3 +139,5 @@ Both failed once on an overloaded machine. These changes have had no review.
 
 `history_stays_within_its_limit_and_the_unused_retention` required that a replay from the oldest position has no gap, even with `history_bytes = 0`. A message between that subscription and its join is then in no history, so `expired` is correct.
 That case now accepts no gap or `expired`, and requires that nothing is replayed. An independent review narrowed it to those two results.
+
+`batch_intervals::paced_follower_handles_several_batches_in_each_wake_up` is no fault test, but has [another load and a higher limit](busiest-hosts.md#a-changed-test) than at first. It still fails without the shared wake-ups.

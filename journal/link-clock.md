@@ -72,6 +72,7 @@ These have the full load on unchanged `measured` hosts with 100 replicas, and th
 | 2 ms (chosen) | 4,857, 4,793 | 6,221, 6,189 | 4,695, 4,723 | 46 / 92, 45 / 85 | 157, 144 |
 | 2.7 ms | 4,248, 4,237 | 5,320, 5,364 | 4,353, 4,235 | 48 / 90, 49 / 95 | 148, 166 |
 
+The limit has [since become 4 ms](busiest-hosts.md), which gains at higher rates.
 The busiest follower misses the budget of 5,000 with both, and the longer interval gains no latency. A follower receives 4,600 batches/s, and a ring member 7,200, which is the next count to lower.
 
 With 60 real daemons, 24 replicas and 12,000 sends/s on 4 cores, no function of a build without link-time optimization had 3% of the samples, and the kernel had 22%. The path for sending and receiving was therefore left as it is.
