@@ -80,7 +80,9 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 
 ## Resumption
 
+- [The history and its replay](history.md)
 - [The client frames of resumption, resending and prefixes](resumption-frames.md)
+- [Resumption in the libraries, the checker and the benchmark](resuming-clients.md)
 - [From a replay to the live events](replay-and-join.md)
 - [Prefix subscriptions](prefix-subscriptions.md)
 - [The outcome of an ended connection's requests](request-outcomes.md)
