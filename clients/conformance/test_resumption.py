@@ -300,6 +300,21 @@ def test_denied_send_is_reported_once_across_a_crash(start_cluster, connect_clie
     client.flush()
 
 
+def test_denial_is_reported_only_once_no_crash_can_repeat_the_send(start_cluster, connect_client):
+    """Bug 2366: a send was reported as denied, and then resent to a daemon whose rules could allow it."""
+    cluster = start_cluster(3, '[[access]]\njoin = [""]\nsend = ["open/"]')
+    client = open_resuming_client(connect_client, cluster.socket_paths[0], ["open/1"])
+    client.send(["open/1"], b"first")
+    assert client.receive_payload() == b"first"
+    with cluster.pause_daemons(1, 2):
+        client.send(["secret"], b"")
+        with pytest.raises(ClientError, match="timeout"):
+            list(iter(lambda: client.receive(timeout=0.3), None))
+    with pytest.raises(ClientError, match="send_denied"):
+        client.flush()
+    client.flush()
+
+
 @pytest.mark.requires("socket")
 def test_connection_without_a_generation_is_a_failed_attempt(connect_client):
     """Bug 2362: no successor could learn the outcome of a send between this WELCOME and the notice `no_quorum`."""

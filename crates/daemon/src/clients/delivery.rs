@@ -72,6 +72,7 @@ impl Clients {
     #[inline]
     pub fn confirm_request(&mut self, key: ClientKey, cost_bytes: usize) {
         self.connections[key].credit.confirm_request(cost_bytes);
+        self.report_ordered_denial(key);
         self.report_confirmation(key);
     }
 

@@ -33,7 +33,10 @@ pub struct AccessState {
     pub resending_uid: Option<u32>,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
+    /// Those that the client has been told of.
     pub denied_send_count: u64,
+    /// With `resending`: the frames of the later ones, each with its request's offset. The send window bounds them.
+    unordered_denials: VecDeque<(u64, Vec<u8>)>,
     /// The size of the frames that were taken from the input.
     taken_bytes: u64,
     /// For each reload that found accepted requests in the input: the value of `taken_bytes` at their end, and the
@@ -146,14 +149,36 @@ impl Clients {
         if !access.accepts_denials {
             return Err(InputError::SendDenied { group });
         }
-        SendDenial { send_index: connection.sent_count + access.denied_send_count, max_lease_ms, group: &group }
-            .write(&mut frame);
-        access.denied_send_count += 1;
-        if let Output::Queue(events) = &mut connection.output {
-            events.set_denied_send_count(access.denied_send_count);
+        let send_index = connection.sent_count + access.denied_send_count + access.unordered_denials.len() as u64;
+        SendDenial { send_index, max_lease_ms, group: &group }.write(&mut frame);
+        if access.resending_uid.is_some() {
+            // Until the refusal is ordered, a crash makes the client resend the message, and other rules may allow it.
+            access.unordered_denials.push_back((connection.credit.submitted_bytes, frame));
+        } else {
+            self.deliver_denial(key, &frame);
         }
-        self.deliver_frame(key, &frame);
         Ok(())
+    }
+
+    /// Reports the denial of the request that was last confirmed, if it has one.
+    #[inline]
+    pub(super) fn report_ordered_denial(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        let denials = &mut connection.access.unordered_denials;
+        if denials.front().is_some_and(|(offset, _)| *offset < connection.credit.confirmed_bytes)
+            && let Some((_, frame)) = denials.pop_front()
+        {
+            self.deliver_denial(key, &frame);
+        }
+    }
+
+    fn deliver_denial(&mut self, key: ClientKey, frame: &[u8]) {
+        let connection = &mut self.connections[key];
+        connection.access.denied_send_count += 1;
+        if let Output::Queue(events) = &mut connection.output {
+            events.set_denied_send_count(connection.access.denied_send_count);
+        }
+        self.deliver_frame(key, frame);
     }
 
     pub(super) fn refuse_join(&mut self, key: ClientKey, group: &str, reason: JoinRefusal) {
