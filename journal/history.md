@@ -91,3 +91,18 @@ Their stops took 1 s in the median, and up to 7 and 11 s. `bench` now divides it
 - A read's timeouts start no measurement of the path. If only large datagrams are lost, and no other traffic has found that, a replay of 1 MB took 24 s.
 - [Bug 2364](bug-2364-suspended-holders-miss-messages.md): suspended holders lack the messages that were in flight.
 - A changed bit in an index's hash of the names would hide a message. The CRCs cover only the bodies.
+
+## 400 daemons on one machine
+
+8037a197 ran alternately with 0.2.0 on an idle machine of 32 cores, with new seeds and thin LTO. No run had a violation, a refusal or a failed resumption. Latencies are p99 in ms, agreed / safe.
+
+| Run | 0.2.0 | 8037a197 |
+| --- | --- | --- |
+| `torvane.toml`, 10 s | 20 / 39, 39 / 73, 24 / 45 | 31 / 61, **177 / 243**, 25 / 47 |
+| The same with eight readers of the shards of a prefix | | 32 / 64 |
+| 75 replicas at 60,000 sends/s | 81 / 177, 134 / 270, 107 / 214 | 69 / 137, 63 / 120, 50 / 99 |
+| The same without a history | | 55 / 104 |
+| The same while 72 daemons restart, four at a time, and all clients resume | | 101 / 362 |
+| The same while a leaf is down for 10 s | | 76 / 270. Its clients were current after 3.1 s |
+
+The 177 ms were not traced. The rolling restart had about 215 MB of history on each daemon, so it does not show that the earlier `expired` is fixed. The history's cost is below the spread of these runs.

@@ -691,3 +691,16 @@ probably when other work on the machine starved them. With seed 2, the kernel-le
 A leaf that can send but not receive is reported as `large_datagrams_lost`, and delays safe messages three times as long as a silent one.
 
 [The system's assumptions](system-assumptions.md) were checked separately.
+
+## Resumption
+
+The recorder was extended with 15 checks of cursors, replays, resends and prefixes, each with a history that fails it. Its runs and a review of the code found bugs 2360 to 2365.
+The last run was on 20c186d6, for 900 s with seed 7001, 24 daemons, 20 replicas, 839 faults and 461,000 resuming sends. It **failed**, without a lost, repeated or misordered message. It could not verify 122 sends near reported gaps.
+
+| Failed check | Count | Cause |
+| --- | --- | --- |
+| A history that is too short | 4 | Probably bug 2364: each gap starts at a partition of five daemons |
+| A refusal's cause | 13 | Not traced. Two clients in an outage, probably with full sockets |
+| A fault's views, and its wait | 1 each | Not traced. A suspension took 1.6 s, and a safe message 1.7 s |
+| A slow reader's unread bytes | 2 | Probably the documented allowance for lag |
+| The recording | 1 | The Python recorder did not catch an error of `close` |

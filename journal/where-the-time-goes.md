@@ -105,3 +105,51 @@ On 64 hosts at 70,000 sends/s, two alternated runs each gave these figures for a
 ## With stable roles
 
 **Question.** Do checked runs of 60 s pass, with and without faults, now that the roles move less? What does that cost in latency, and do 180,000 sends/s hold for 60 s? The model has no steal time that is as uneven as that of real hosts.
+
+The build is 2ecaebf6 with thin LTO, and the warm-up 5 s. These hosts were poor again: they lost 90 to 118 cores to steal time in all, against 43 to 56 in the previous checked runs.
+Each run was checked. None lost or misordered a message, but **each violates P10.3, so no figure is valid** by the benchmark's rule.
+
+| Run | Agreed | Safe | Reformations, suspensions | P10.3 |
+| --- | --- | --- | --- | --- |
+| The limit | 16 | 24 | | |
+| The probe | 122 and over 500 / over 500, with 1.4% and 8.4% lost | | | |
+| 150,000 sends/s, 60 s | 41 / 246 | 158 / 770 | 5, 13 | Reformations without a fault |
+| The same, another seed | 41 / 199 | 179 / 721 | 1, 19 | The same |
+| 180,000 sends/s, 60 s | 67 / 5,079, with 0.14% refused | 750 / 6,160 | 3, 9 | The same |
+| `torvane-faults.toml`, 58 s | 39 / 176 | 152 / 696 | 7, 37 | Two other daemons suspended during pauses |
+
+Only two of five runs of the probe gave a result. The waits in the faults were 310 / 388 ms for a leaf's pause, 401 / 447 for a member's pause, 762 / 791 for its crash, 1,274 / 1,380 for its stop, 1,890 / 1,922 for the partition and 870 / 880 for ten crashes.
+The runs without faults had waits of 1.3 to 1.5 s too, so those need not be the faults' doing. The first host's records exceeded the limit of the copy, and its reports are lost.
+
+The first run, as the median host, the 90th percentile and the last host:
+
+| Phase, ms | Limit | A host's typical message | Its slowest 1% | Why the last hosts were last |
+| --- | --- | --- | --- | --- |
+| Leaf to upstream, and back | 2 | 8.3, 11, 16 | 30, 43, 119 | Slower machines: 0.7 to 1.1 cores of steal time, and stalls of up to 149 ms |
+| Intake | 2 | 4.1, 5.0, 6.7 | 17, 38, 67 | Waiting for its batch interval |
+| Backups | 2 | 7.2, 11, 15 | 23, 42, 65 | Hosts whose role changed, with 0.15 to 0.6 cores of steal time |
+| Ordering | 6 | 20, 24, 28 | **102, 138, 264** | Mostly hosts whose role changed. All wait for the members |
+| The commit, as a part of that | 3 | 5.6, 8.1, 11 | 26, 49, 57 | Two members with 0.5 cores of steal time, which were then exchanged |
+| Payload wait | 0 | 0, 0, 2.3 | 16, 24, 55 | Hosts whose role changed |
+| Stream, and back | 4 | 5.0, 7.8, 15 | 36, 69, over 500 | The same |
+| Safe round | 10 | **117, 124, 145** | **396, 419, 512** | Every host waits for the slowest |
+
+| Cores of 2 | Ring member | Follower | Leaf |
+| --- | --- | --- | --- |
+| The daemon runs | 0.38, 0.39, 0.39 | 0.42, 0.46, 0.50 | 0.06, 0.08, 0.11 |
+| The tunnel sends and receives | 0.36, 0.38, 0.38 | 0.37, 0.39, 0.42 | 0.08, 0.10, 0.12 |
+| Steal time | 0.05, 0.29, 0.29 | 0.06, 0.15, 0.26 | 0.19, 0.69, 1.14 |
+| Idle, on the median host. None uses its disk | 0.77 | 0.75 | 1.56 |
+| The daemon waits for a core, in s/s | 0.32, 0.36, 0.36 | 0.24, 0.32, 0.40 | 0.02, 0.07, 0.18 |
+| Batches/s | 4,500, 4,500, 4,500 | 4,200, 4,700, 5,000 | 260, 320, 420 |
+
+## What stands in the way
+
+The typical agreed message takes 1.9 times the limit on good hosts, and 2.6 times on poor ones. A safe one takes 4 to 7 times.
+
+1. **Steal time moves between hosts, and the roles follow it.** 56 hosts changed their role in 54 s. Followers were demoted as slow about every 4 s, and members exchanged at 22 and 28 s. Either exchange fails the checker.
+2. **Safe messages wait for the slowest leaf, or suspend it.** The worst leaves stall for 10 to 16% of the time. Suspending them fails P10.3 during a pause, and waiting costs the safe round's 400 ms.
+3. **The members' event loops are 70% occupied,** by running or by waiting for a core, and every message passes them.
+4. **180,000 sends/s held for 14 s on good hosts, but not for 60 s on poor ones.** That run was not traced.
+
+Three sets of hosts differed more than two builds did. So the gain from the first profile to this one is certain only for the cost of a follower, and no run compares the stable roles with their predecessor.
