@@ -128,7 +128,7 @@ Two tests failed on f6e09a69, and then passed only because later changes gave th
 
 ## Tests of the monitoring
 
-Both failed once on an overloaded machine. These changes have had no review.
+Both failed once on an overloaded machine. A review (by a model) found the first change as strict, and rejected the second, whose replacement is in the table above.
 
 | Test | Cause | Change |
 | --- | --- | --- |
