@@ -153,3 +153,7 @@ The typical agreed message takes 1.9 times the limit on good hosts, and 2.6 time
 4. **180,000 sends/s held for 14 s on good hosts, but not for 60 s on poor ones.** That run was not traced.
 
 Three sets of hosts differed more than two builds did. So the gain from the first profile to this one is certain only for the cost of a follower, and no run compares the stable roles with their predecessor.
+
+## Without role changes
+
+**Question.** Do the role changes under load lower the latency, or cause its tail? How late are the leaves and members that lose their state, and for how long? The model shows none of these events, and only 400 hosts have the worst of 300 leaves. One build has a switch for each rule, and traces its inputs.
