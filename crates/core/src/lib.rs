@@ -39,7 +39,7 @@ mod transport;
 
 pub use base::time::Time;
 pub use clients::submission::{ConnectError, JoinError, ResumptionError};
-pub use format::config::{Config, Host, Presence, Settings, Tuning};
+pub use format::config::{Config, GenerationRecord, Host, Settings, Tuning};
 pub use format::cpu_metrics::{CpuMetrics, CpuSample};
 pub use format::datagram::{DATAGRAM_KINDS, DatagramLimit, describe_datagram, get_datagram_kind};
 pub use format::descriptor::PayloadId;
@@ -53,7 +53,7 @@ pub use format::status;
 pub use format::version::next_version::NEXT_BUILD_VERSIONS;
 pub use format::version::{SUPPORTED_VERSIONS, VersionRange};
 pub use node::Node;
-pub use node::discovery::QuorumMark;
+pub use node::discovery::ActiveClusterDigest;
 pub use node::host_change::HostChangeError;
 pub use node::lifecycle::MAX_BIND_WAIT;
 pub use node::settings_change::SettingsChangeError;

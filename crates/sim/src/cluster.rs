@@ -221,8 +221,9 @@ impl Cluster {
             trace!(self.parameters.trace_level, Events, self.now, "d{host} starts");
             self.hosts[host].start_times.push(self.now);
             let HostState { config, exited_at, .. } = &mut self.hosts[host];
-            if let Some(presence) = &mut config.tuning.inherited_presence {
-                presence.founding_delay = presence.founding_delay.saturating_sub(self.now - *exited_at);
+            if let Some(generation_record) = &mut config.tuning.inherited_presence {
+                generation_record.founding_delay =
+                    generation_record.founding_delay.saturating_sub(self.now - *exited_at);
             }
             self.hosts[host].process = Some(Process::new(self.hosts[host].config.clone(), self.now, &mut self.rng));
             self.schedule_wakeup(host, self.now);

@@ -52,7 +52,7 @@ impl Backlogs {
     }
 }
 
-struct Pass {
+struct ReleaseScan {
     /// Where the requested page starts.
     start_position: u64,
     /// The first message that no page has covered.
@@ -71,7 +71,7 @@ pub(crate) struct RetainedMessages {
     byte_count: usize,
     /// The part of `byte_count` that the archive counts too, because a replica stores each payload once.
     shared_bytes: usize,
-    pass: Option<Pass>,
+    pass: Option<ReleaseScan>,
     /// `byte_count` and the time at the end of the last pass.
     last_pass: (usize, Time),
 }
@@ -149,14 +149,14 @@ impl RetainedMessages {
                 return None;
             }
             self.last_pass.1 = context.now;
-            self.pass = Some(Pass {
+            self.pass = Some(ReleaseScan {
                 start_position: self.find_first_position()?,
                 index: 0,
                 request_at: context.now,
                 backlogs: Backlogs::default(),
             });
         }
-        let Pass { start_position, request_at, .. } = self.pass.as_mut()?;
+        let ReleaseScan { start_position, request_at, .. } = self.pass.as_mut()?;
         let is_due = context.check_interval(request_at, context.get_duration(Timeouts::ORIGIN_RETRY_INTERVAL));
         is_due.then_some(OriginMessage::Query { incarnation, start_position: *start_position })
     }

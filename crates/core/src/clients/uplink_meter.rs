@@ -1,6 +1,6 @@
 //! Samples the stages at a daemon's own end of its stream, and the backpressure on its clients.
 
-use super::submission::Clients;
+use super::submission::ClientTable;
 use crate::format::metrics::{BackpressureReason, Stage};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
@@ -18,7 +18,7 @@ pub(crate) struct UplinkMeter {
 
 impl UplinkMeter {
     /// Call it after the poll has handled the items and sent the records.
-    pub fn observe_uplink(&mut self, context: &mut Context, clients: &Clients, uplink: &Channel) {
+    pub fn observe_uplink(&mut self, context: &mut Context, clients: &ClientTable, uplink: &Channel) {
         let Channel { number, sender, receiver, .. } = uplink;
         if *number != self.channel_number {
             let backpressure = std::mem::take(&mut self.backpressure);

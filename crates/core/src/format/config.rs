@@ -84,7 +84,7 @@ pub struct Tuning {
     pub inherited_lease_end: Time,
     /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
     /// it, the daemon counts for quorum only once a majority of the hosts has consumed its admission.
-    pub inherited_presence: Option<Presence>,
+    pub inherited_presence: Option<GenerationRecord>,
     /// The [`Node::get_process_id`](crate::Node::get_process_id) of an earlier process that has provably ended. This process
     /// then replaces that one at any address, without waiting for its removal.
     pub ended_process_id: Option<u64>,
@@ -160,7 +160,7 @@ impl Config {
 /// States that a daemon has been in no other generation since `position` of `generation`, except in one that `generation`
 /// has replaced. See `sequencer/membership/continuity.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Presence {
+pub struct GenerationRecord {
     pub generation: u64,
     pub position: u64,
     /// After a stop, for how long other daemons still keep that generation without a quorum. They may only be
@@ -168,7 +168,7 @@ pub struct Presence {
     pub founding_delay: Duration,
 }
 
-impl Presence {
+impl GenerationRecord {
     pub(crate) fn new(generation: u64, position: u64) -> Self {
         Self { generation, position, founding_delay: Duration::ZERO }
     }

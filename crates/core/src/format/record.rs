@@ -18,7 +18,7 @@ use crate::format::datagram::{Identity, Malformed, append_encoded};
 use crate::format::dynamic_settings::TimeoutRaise;
 use crate::format::message_checksum::is_message_checksum_valid;
 use crate::format::messages::log::AckFloor;
-use crate::format::rollback::Checksums;
+use crate::format::restore_detection::Checksums;
 use crate::format::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
 /// A disconnect record ends at this many connections.

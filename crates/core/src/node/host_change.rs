@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::clients::delivery::Delivery;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::format::datagram::{Suffix, append_encoded};
 use crate::format::host_list::{HostList, HostListRecord};
 use crate::format::item::QuorumState;
@@ -148,7 +148,7 @@ impl HostChange {
         context: &mut Context,
         hosts: &HostList,
         participant: &Participant,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
     ) {
         let Participant { identity, delivery, .. } = participant;
         let Some(quorum) = delivery.quorum.as_ref().filter(|quorum| quorum.has_quorum) else { return };

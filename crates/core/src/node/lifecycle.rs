@@ -6,9 +6,9 @@ use std::time::Duration;
 use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::controller::placement::CpuMeter;
-use crate::format::config::Presence;
+use crate::format::config::GenerationRecord;
 use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
 use crate::format::host_list::HostList;
 use crate::format::status::Event;
@@ -26,17 +26,17 @@ use crate::transport::context::Context;
 /// `removal_timeout` is. The libraries' default timeout of 10 s must not expire first.
 pub const MAX_BIND_WAIT: Duration = Duration::from_secs(9);
 
-pub(crate) enum Phase {
+pub(crate) enum NodeState {
     Searching(Box<Discovery>),
     Participating(Box<Participant>),
     Stopped,
 }
 
 pub(crate) struct Lifecycle {
-    pub phase: Phase,
+    pub phase: NodeState,
     pub hosts: HostList,
     pub admission: Admission,
-    pub clients: Clients,
+    pub clients: ClientTable,
     pub cpu_meter: CpuMeter,
     pub stop: Option<Stop>,
     /// Whether the daemon is in contact with a working ring that has a quorum.
@@ -48,15 +48,15 @@ pub(crate) struct Lifecycle {
     notice_at: Time,
     started_at: Time,
     pub host_change: HostChange,
-    /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
-    pub previous_presence: Option<Presence>,
+    /// The record of the last incarnation that has consumed an item, in this process or an earlier one.
+    pub previous_generation_record: Option<GenerationRecord>,
     /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
     replaced_generation: Option<(u64, Time)>,
 }
 
 impl Lifecycle {
-    pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
-        let phase = Phase::Searching(Box::new(Discovery::new(now, hosts.len())));
+    pub fn new(now: Time, hosts: HostList, admission: Admission, clients: ClientTable) -> Self {
+        let phase = NodeState::Searching(Box::new(Discovery::new(now, hosts.len())));
         let host_change = HostChange::new(&hosts);
         Self {
             phase,
@@ -71,26 +71,27 @@ impl Lifecycle {
             notice_at: now,
             started_at: now,
             host_change,
-            previous_presence: None,
+            previous_generation_record: None,
             replaced_generation: None,
         }
     }
 
     pub fn get_participant(&self) -> Option<&Participant> {
         match &self.phase {
-            Phase::Participating(participant) => Some(participant),
+            NodeState::Participating(participant) => Some(participant),
             _ => None,
         }
     }
 
     /// See [`Node::get_presence`](crate::Node::get_presence).
     #[inline]
-    pub fn get_presence(&self) -> Option<Presence> {
-        let Some(participant) = self.get_participant() else { return self.previous_presence };
+    pub fn get_presence(&self) -> Option<GenerationRecord> {
+        let Some(participant) = self.get_participant() else { return self.previous_generation_record };
         let generation = participant.generation;
-        let presence = participant.delivery.presence_position.map(|position| Presence::new(generation, position));
-        (presence.or(self.previous_presence))
-            .filter(|presence| presence.generation == generation && !participant.is_rolled_back())
+        let generation_record =
+            participant.delivery.presence_position.map(|position| GenerationRecord::new(generation, position));
+        (generation_record.or(self.previous_generation_record))
+            .filter(|generation_record| generation_record.generation == generation && !participant.is_rolled_back())
     }
 
     #[inline]
@@ -109,10 +110,10 @@ impl Lifecycle {
                     self.handle_control(context, source, decode_versioned(&body, versions)?);
                 }
             }
-            (Datagram::Entry(header, data), Phase::Participating(participant)) => {
+            (Datagram::Entry(header, data), NodeState::Participating(participant)) => {
                 participant.replica.handle_entry(context, source, header, data)?
             }
-            (Datagram::Channel(header, body), Phase::Participating(participant)) => {
+            (Datagram::Channel(header, body), NodeState::Participating(participant)) => {
                 match (header.kind, participant.replica.get_upstream_mut()) {
                     (Kind::StreamDown, _) => {
                         participant.handle_stream_datagram(context, &mut self.clients, source, header, body)?
@@ -132,45 +133,51 @@ impl Lifecycle {
 
     fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
         let Some(message) = self.handle_handshake(context, source, message) else { return };
-        let applicant = &self.admission.applicant;
+        let join_request = &self.admission.join_request;
         match (message, &mut self.phase) {
-            (Control::Searching { name, hosts_digest, state, silent_hosts }, Phase::Searching(discovery)) => {
+            (Control::Searching { name, hosts_digest, state, silent_hosts }, NodeState::Searching(discovery)) => {
                 discovery.handle_searching(context, &self.hosts, source, &name, (hosts_digest, state.0), silent_hosts.0)
             }
-            (Control::PathProbe { is_reply: false, padding }, Phase::Searching(_)) => {
+            (Control::PathProbe { is_reply: false, padding }, NodeState::Searching(_)) => {
                 context.send_control(source, &Control::PathProbe { is_reply: true, padding })
             }
-            (Control::PathProbe { .. }, Phase::Searching(discovery)) => discovery.handle_path_reply(context, source),
-            (Control::Candidacy { index, hosts_digest }, Phase::Searching(discovery)) => {
+            (Control::PathProbe { .. }, NodeState::Searching(discovery)) => {
+                discovery.handle_path_reply(context, source)
+            }
+            (Control::Candidacy { index, hosts_digest }, NodeState::Searching(discovery)) => {
                 discovery.handle_candidacy(context, &self.hosts, index, hosts_digest)
             }
-            (Control::Redirect(member), Phase::Searching(discovery)) => {
-                discovery.handle_redirect(context, applicant, member)
+            (Control::Redirect(member), NodeState::Searching(discovery)) => {
+                discovery.handle_redirect(context, join_request, member)
             }
             // An admission there would end the presence in the successor.
-            (Control::Offer { generation, .. }, Phase::Searching(_))
+            (Control::Offer { generation, .. }, NodeState::Searching(_))
                 if self.replaced_generation.is_some_and(|(id, end)| id == generation && context.now < end) => {}
-            (Control::Offer { generation, position }, Phase::Searching(_)) if !context.has_inherited_lease() => {
-                let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
-                if let Some(presence) = self.previous_presence.filter(|presence| presence.generation == generation) {
-                    participant.identity.presence_position = presence.position;
+            (Control::Offer { generation, position }, NodeState::Searching(_)) if !context.has_inherited_lease() => {
+                let mut participant =
+                    Participant::new(context, join_request, &self.clients, source, generation, position);
+                if let Some(generation_record) = self
+                    .previous_generation_record
+                    .filter(|generation_record| generation_record.generation == generation)
+                {
+                    participant.identity.presence_position = generation_record.position;
                 }
-                self.phase = Phase::Participating(Box::new(participant));
+                self.phase = NodeState::Participating(Box::new(participant));
             }
             (Control::QueueProbe(probe), _) => context.handle_queue_probe(source, probe),
             (Control::LimitProbe { tag, .. }, _) => context.send_control(source, &Control::LimitReply(tag)),
             (Control::LimitReply(tag), _) => context.handle_limit_reply(source, tag),
-            (Control::Origin(message), Phase::Participating(participant)) => {
+            (Control::Origin(message), NodeState::Participating(participant)) => {
                 participant.handle_origin_message(context, &mut self.clients, source, message)
             }
-            (Control::History { generation, message }, Phase::Participating(participant))
+            (Control::History { generation, message }, NodeState::Participating(participant))
                 if generation == participant.generation =>
             {
                 // The quorum returns only after the exits of the daemons that offer their history.
                 let awaits_restarts = context.now - self.available_at > context.get_absence_limit() / 4;
                 participant.handle_history_message(context, self.stop.is_some() || awaits_restarts, source, message)
             }
-            (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
+            (message, NodeState::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
         }
     }
@@ -178,23 +185,24 @@ impl Lifecycle {
     pub fn poll_output(&mut self, context: &mut Context) {
         context.poll_paths(self.get_cluster_datagram_limit());
         self.admission.poll_output(context, &mut self.phase);
-        let is_superseded = matches!(self.phase, Phase::Searching(_)) && self.admission.poll_successor(context);
-        let applicant = &self.admission.applicant;
-        let awaits_silent_hosts =
-            self.previous_presence.is_some_and(|presence| context.now < self.started_at + presence.founding_delay);
-        if let Phase::Searching(discovery) = &mut self.phase
+        let is_superseded = matches!(self.phase, NodeState::Searching(_)) && self.admission.poll_successor(context);
+        let join_request = &self.admission.join_request;
+        let awaits_silent_hosts = self
+            .previous_generation_record
+            .is_some_and(|generation_record| context.now < self.started_at + generation_record.founding_delay);
+        if let NodeState::Searching(discovery) = &mut self.phase
             && !is_superseded
-            && discovery.poll_founding(context, &self.hosts, applicant, awaits_silent_hosts)
+            && discovery.poll_founding(context, &self.hosts, join_request, awaits_silent_hosts)
         {
-            self.phase = Phase::Participating(Box::new(Participant::found_generation(
+            self.phase = NodeState::Participating(Box::new(Participant::found_generation(
                 context,
                 &self.hosts,
-                applicant,
+                join_request,
                 &self.clients,
             )));
         }
         self.is_available = false;
-        if let Phase::Participating(participant) = &mut self.phase {
+        if let NodeState::Participating(participant) = &mut self.phase {
             if let Err(error) = participant.poll_output(context, &mut self.clients) {
                 error.report_cause(context);
                 participant.is_removed = true;
@@ -221,7 +229,7 @@ impl Lifecycle {
         if self.stop.is_some() {
             return self.poll_stop(context);
         }
-        if let Phase::Participating(participant) = &mut self.phase
+        if let NodeState::Participating(participant) = &mut self.phase
             && participant.poll_replacement(context, self.available_at)
         {
             self.abandon_generation(context, NoticeReason::NoQuorum);
@@ -236,7 +244,7 @@ impl Lifecycle {
             }
             context.wake_now();
         }
-        if let Phase::Participating(participant) = &self.phase {
+        if let NodeState::Participating(participant) = &self.phase {
             self.host_change.propose_hosts(context, &self.hosts, participant, &mut self.clients);
         }
         self.propose_settings(context);
@@ -257,21 +265,21 @@ impl Lifecycle {
 
     /// Clients stay connected if the generation has seen none of their requests.
     pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
-        let searching = Phase::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
-        let Phase::Participating(mut participant) = std::mem::replace(&mut self.phase, searching) else { return };
+        let searching = NodeState::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
+        let NodeState::Participating(mut participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
             let (generation, was_removed) = (participant.generation, participant.is_removed);
             context.output.report_event(Event::GenerationAbandoned { generation, was_removed });
         }
         if let Some(successor) = participant.replacement_survey.successor.filter(|_| !participant.is_rolled_back()) {
             // The successor's proof extends beyond this daemon's admission here, so it covers every earlier position too.
-            self.previous_presence = Some(Presence::new(successor, 0));
+            self.previous_generation_record = Some(GenerationRecord::new(successor, 0));
             self.replaced_generation = Some((participant.generation, context.now + context.get_absence_limit()));
         } else if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
             // Daemons that return after their timeout must not keep a generation without a quorum alive.
-            self.previous_presence = None;
+            self.previous_generation_record = None;
         } else if let Some(position) = participant.delivery.presence_position {
-            self.previous_presence = Some(Presence::new(participant.generation, position));
+            self.previous_generation_record = Some(GenerationRecord::new(participant.generation, position));
         }
         if participant.delivery.has_seen_quorum {
             participant.delivery.has_failed |= participant.is_rolled_back();

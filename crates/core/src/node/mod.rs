@@ -18,9 +18,9 @@ use std::time::Duration;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::{Content, Request};
 
-use crate::clients::submission::{Clients, ConnectError, JoinError};
+use crate::clients::submission::{ClientTable, ConnectError, JoinError};
 use crate::controller::placement::compute_replica_count;
-use crate::format::config::Presence;
+use crate::format::config::GenerationRecord;
 use crate::format::datagram::Reassembly;
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::group_table::GroupCursor;
@@ -30,9 +30,9 @@ use crate::format::record::{RecordType, StopPhase};
 use crate::format::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::format::timeouts::Timeouts;
 use crate::node::admission::Admission;
-use crate::node::discovery::{QuorumMark, compute_quorum_mark};
+use crate::node::discovery::{ActiveClusterDigest, compute_active_cluster_digest};
 use crate::node::host_change::{HostChangeError, find_mismatch};
-use crate::node::lifecycle::{Lifecycle, Phase};
+use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::stop::{ClusterStopError, Stop};
 use crate::replica::{Replica, Upstream, estimate_voter_wait};
 use crate::transport::batch_pacer::BatchPacer;
@@ -57,7 +57,7 @@ const MAX_SKIPPED_ID_COUNT: u128 = 1 << 24;
 ///
 /// Pass any number of inputs, then call [`Node::poll_output`], and call it again by the deadline that it returns.
 pub struct Node {
-    /// Its dynamic settings are the effective ones. The applicant's proposal has the configured ones.
+    /// Its dynamic settings are the effective ones. The joining daemon's proposal has the configured ones.
     config: Config,
     counters: Counters,
     random: fastrand::Rng,
@@ -83,10 +83,10 @@ impl Node {
     pub fn new(mut config: Config, seed: u64, now: Time) -> Self {
         config.hosts.sort_by(|first, second| first.name.cmp(&second.name));
         let mut random = fastrand::Rng::with_seed(seed);
-        let clients = Clients::new(random.u64(..), config.initial_counter);
+        let clients = ClientTable::new(random.u64(..), config.initial_counter);
         let admission = Admission::new(&config, seed);
         let mut lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), admission, clients);
-        lifecycle.previous_presence = config.tuning.inherited_presence;
+        lifecycle.previous_generation_record = config.tuning.inherited_presence;
         Self {
             config,
             counters: Counters::default(),
@@ -147,25 +147,25 @@ impl Node {
 
     /// Returns the [`Tuning::ended_process_id`](crate::Tuning::ended_process_id) of this daemon's next process.
     pub fn get_process_id(&self) -> u64 {
-        self.lifecycle.admission.applicant.process_id
+        self.lifecycle.admission.join_request.process_id
     }
 
     /// Returns the [`Tuning::inherited_presence`](crate::Tuning::inherited_presence) of this daemon's next process. A caller
     /// that stores the value must replace it after each [`Node::poll_output`] that changes it, before any further input.
     #[inline]
-    pub fn get_presence(&self) -> Option<Presence> {
+    pub fn get_presence(&self) -> Option<GenerationRecord> {
         self.lifecycle.get_presence()
     }
 
     /// Returns what a daemon with a quorum states in plain text, to a peer whose datagrams it cannot decrypt.
-    pub fn get_quorum_mark(&self) -> Option<QuorumMark> {
-        self.lifecycle.is_available.then(|| compute_quorum_mark(&self.config.name))
+    pub fn get_active_cluster_digest(&self) -> Option<ActiveClusterDigest> {
+        self.lifecycle.is_available.then(|| compute_active_cluster_digest(&self.config.name))
     }
 
     /// Handles such a mark. It is not authentic, so it only delays a founding, and only from a host that `hosts` lists.
-    pub fn handle_quorum_mark(&mut self, source: SocketAddr, mark: QuorumMark) {
-        if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
-            discovery.handle_quorum_mark(&self.config.hosts, source, mark);
+    pub fn handle_active_cluster_digest(&mut self, source: SocketAddr, mark: ActiveClusterDigest) {
+        if let NodeState::Searching(discovery) = &mut self.lifecycle.phase {
+            discovery.handle_active_cluster_digest(&self.config.hosts, source, mark);
         }
     }
 
@@ -226,7 +226,7 @@ impl Node {
 
     /// For tests: makes this replica differ from the others. It has no effect on a leaf.
     pub fn corrupt_sequencer(&mut self, corruption: &Corruption) {
-        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+        if let NodeState::Participating(participant) = &mut self.lifecycle.phase
             && let Some(upstream) = participant.replica.get_upstream_mut()
         {
             upstream.replicated.sequencer.apply_corruption(corruption);
@@ -236,7 +236,7 @@ impl Node {
     /// For tests: changes the payloads that this daemon retains, as a replica and as an origin.
     pub fn corrupt_payloads(&mut self) {
         self.lifecycle.clients.origin.retained.corrupt_payloads();
-        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+        if let NodeState::Participating(participant) = &mut self.lifecycle.phase
             && let Some(upstream) = participant.replica.get_upstream_mut()
         {
             upstream.corrupt_payloads();
@@ -245,14 +245,14 @@ impl Node {
 
     /// For tests: changes the messages in this daemon's part of the history.
     pub fn corrupt_history(&mut self) {
-        if let Phase::Participating(participant) = &mut self.lifecycle.phase {
+        if let NodeState::Participating(participant) = &mut self.lifecycle.phase {
             participant.replica.get_history_store_mut().0.corrupt_messages();
         }
     }
 
     /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.
     pub fn corrupt_destinations(&mut self) {
-        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+        if let NodeState::Participating(participant) = &mut self.lifecycle.phase
             && let Some(upstream) = participant.replica.get_upstream_mut()
         {
             upstream.replicated.store.archive.corrupt_destinations();
@@ -261,7 +261,7 @@ impl Node {
 
     /// For tests: changes the id of the first member in this daemon's own list for `group`.
     pub fn corrupt_member_list(&mut self, group: &str) {
-        if let Phase::Participating(participant) = &mut self.lifecycle.phase {
+        if let NodeState::Participating(participant) = &mut self.lifecycle.phase {
             participant.delivery.groups.corrupt_member_list(group);
         }
     }
@@ -341,7 +341,7 @@ impl Node {
         send_type: RecordType,
     ) -> Result<(), JoinError> {
         let delivery = match &self.lifecycle.phase {
-            Phase::Participating(participant) => Some(&participant.delivery),
+            NodeState::Participating(participant) => Some(&participant.delivery),
             _ => None,
         };
         self.lifecycle.clients.submit_request(&self.config, client, request, send_type, delivery)
@@ -372,7 +372,8 @@ impl Node {
     /// `cause` is `Disconnect` or `SlowReader`.
     pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) {
         let connection_id = self.lifecycle.clients.disconnect_client(client, cause);
-        if let (Some(connection_id), Phase::Participating(participant)) = (connection_id, &mut self.lifecycle.phase) {
+        if let (Some(connection_id), NodeState::Participating(participant)) = (connection_id, &mut self.lifecycle.phase)
+        {
             participant.delivery.groups.close_connection(connection_id);
         }
     }
@@ -432,7 +433,7 @@ impl Node {
         hosts.sort_by(|first, second| first.name.cmp(&second.name));
         self.lifecycle.hosts = HostList::new(&hosts);
         self.lifecycle.admission.set_hosts(&hosts, &previous_hosts);
-        if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
+        if let NodeState::Searching(discovery) = &mut self.lifecycle.phase {
             discovery.change_hosts(&self.config.hosts, &hosts);
         }
         (self.config.hosts, self.config.previous_hosts) = (hosts, previous_hosts);
@@ -455,7 +456,7 @@ impl Node {
     pub fn prepare_reload(&mut self, config: &Config) {
         if self.check_hosts(&config.hosts, &config.previous_hosts).is_ok() {
             self.lifecycle.withdraw_proposal(config);
-        } else if matches!(self.lifecycle.phase, Phase::Searching(_)) {
+        } else if matches!(self.lifecycle.phase, NodeState::Searching(_)) {
             self.lifecycle.admission.request_probes(&mut self.random, &self.config.name, &config.hosts);
         }
     }
@@ -463,12 +464,13 @@ impl Node {
     /// Like [`Node::prepare_reload`], if only the reload's keys or hosts may allow an admission. No ring counts a daemon
     /// that has searched for its longest lease, so it then accepts any timeouts, as its restart would.
     pub fn prepare_reload_without_admission(&mut self, config: &Config) {
-        if let Phase::Searching(discovery) = &self.lifecycle.phase
+        if let NodeState::Searching(discovery) = &self.lifecycle.phase
             && discovery.started_at + self.paused + self.get_lease_limit() < self.lifecycle.clients.caller_time
             && self.check_settings(config).is_err()
         {
             let admission = &mut self.lifecycle.admission;
-            let proposal = std::mem::replace(&mut admission.applicant.proposal, SettingsProposal::from_config(config));
+            let proposal =
+                std::mem::replace(&mut admission.join_request.proposal, SettingsProposal::from_config(config));
             admission.withdrawn_proposal.get_or_insert(proposal);
         }
         self.prepare_reload(config);
@@ -477,7 +479,8 @@ impl Node {
     /// Undoes the effect of [`Node::prepare_reload`].
     pub fn cancel_reload(&mut self) {
         let admission = &mut self.lifecycle.admission;
-        admission.applicant.proposal = admission.withdrawn_proposal.take().unwrap_or(admission.applicant.proposal);
+        admission.join_request.proposal =
+            admission.withdrawn_proposal.take().unwrap_or(admission.join_request.proposal);
     }
 
     /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
@@ -487,7 +490,7 @@ impl Node {
         self.config.failure_domain.clone_from(&config.failure_domain);
         self.config.tuning.has_access_rules = config.tuning.has_access_rules;
         self.config.tuning.max_lease = config.tuning.max_lease;
-        self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
+        self.lifecycle.admission.join_request.proposal = SettingsProposal::from_config(config);
         self.lifecycle.admission.withdrawn_proposal = None;
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         Ok(())
@@ -508,7 +511,7 @@ impl Node {
     /// Like [`Config::get_lease_limit`], for the present proposal, and also for the host list that the cluster uses.
     pub fn get_lease_limit(&self) -> Duration {
         let Lifecycle { admission, host_change, .. } = &self.lifecycle;
-        compute_lease_limit(&self.config, admission.applicant.proposal, host_change.cluster_hosts.len())
+        compute_lease_limit(&self.config, admission.join_request.proposal, host_change.cluster_hosts.len())
     }
 
     /// See [`Status::settings`].
@@ -546,9 +549,9 @@ impl Node {
 
     pub fn get_state(&self) -> State {
         match &self.lifecycle.phase {
-            Phase::Stopped => State::Stopped,
+            NodeState::Stopped => State::Stopped,
             _ if self.lifecycle.stop.is_some() => State::Stopping,
-            Phase::Participating(participant) if participant.is_admitted() => match () {
+            NodeState::Participating(participant) if participant.is_admitted() => match () {
                 _ if !self.lifecycle.is_available => State::NoQuorum,
                 _ if participant.is_suspended() => State::Suspended,
                 _ => State::Active,

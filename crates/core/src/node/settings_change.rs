@@ -6,7 +6,7 @@ use crate::format::datagram::{Control, append_encoded};
 use crate::format::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsProposal, SettingsState, TimeoutRaise};
 use crate::format::record::RecordType;
 use crate::format::timeouts::Timeouts;
-use crate::node::lifecycle::{Lifecycle, Phase};
+use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
 use crate::{Config, DatagramLimit};
@@ -50,7 +50,7 @@ impl Lifecycle {
     #[inline]
     pub fn get_effective_settings(&self) -> DynamicSettings {
         let participant = self.get_participant();
-        participant.map_or(self.admission.applicant.proposal.target, |each| each.delivery.settings.state.current)
+        participant.map_or(self.admission.join_request.proposal.target, |each| each.delivery.settings.state.current)
     }
 
     #[inline]
@@ -60,12 +60,12 @@ impl Lifecycle {
 
     fn get_confirmed_state(&self) -> Option<SettingsState> {
         let delivery = self.get_participant().map(|each| &each.delivery).filter(|delivery| delivery.has_quorum())?;
-        delivery.settings.get_confirmed_state(self.admission.applicant.proposal)
+        delivery.settings.get_confirmed_state(self.admission.join_request.proposal)
     }
 
     /// Whether the generation uses this daemon's timeouts and at least its version, and no longer lease remains.
     pub fn has_current_settings(&self) -> bool {
-        let target = self.admission.applicant.proposal.target;
+        let target = self.admission.join_request.proposal.target;
         self.get_confirmed_state().is_some_and(|SettingsState { current, max_suspicion_timeout, .. }| {
             current.get_timeouts() == target.get_timeouts()
                 && current.protocol_version >= target.protocol_version
@@ -74,7 +74,7 @@ impl Lifecycle {
     }
 
     pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
-        let (proposal, next_proposal) = (self.admission.applicant.proposal, SettingsProposal::from_config(config));
+        let (proposal, next_proposal) = (self.admission.join_request.proposal, SettingsProposal::from_config(config));
         // The generation can adopt the present target before it has ordered the next one.
         let required_timeout = self.get_confirmed_state().map_or(proposal.max_suspicion_timeout, |state| {
             state.max_suspicion_timeout.max(proposal.target.suspicion_timeout)
@@ -91,7 +91,7 @@ impl Lifecycle {
     pub fn withdraw_proposal(&mut self, config: &Config) {
         let max_timeout = SettingsProposal::from_config(config).max_suspicion_timeout;
         let state = self.get_confirmed_state().filter(|state| state.max_suspicion_timeout <= max_timeout);
-        let proposal = &mut self.admission.applicant.proposal;
+        let proposal = &mut self.admission.join_request.proposal;
         if let Some(state) = state.filter(|_| proposal.target.suspicion_timeout > max_timeout) {
             self.admission.withdrawn_proposal.get_or_insert(*proposal);
             (proposal.target.suspicion_timeout, proposal.target.removal_timeout) = state.current.get_timeouts();
@@ -101,8 +101,8 @@ impl Lifecycle {
     /// Tells the sequencer this daemon's proposal, with at most one record in flight.
     #[inline]
     pub fn propose_settings(&mut self, context: &mut Context) {
-        let Phase::Participating(participant) = &mut self.phase else { return };
-        let (proposal, has_quorum) = (self.admission.applicant.proposal, participant.delivery.has_quorum());
+        let NodeState::Participating(participant) = &mut self.phase else { return };
+        let (proposal, has_quorum) = (self.admission.join_request.proposal, participant.delivery.has_quorum());
         let exchange = &mut participant.delivery.settings;
         if !has_quorum {
             return;

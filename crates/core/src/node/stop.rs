@@ -10,12 +10,12 @@ use std::time::Duration;
 use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
-use crate::clients::submission::Clients;
-use crate::format::config::Presence;
+use crate::clients::submission::ClientTable;
+use crate::format::config::GenerationRecord;
 use crate::format::datagram::Control;
 use crate::format::record::{StopPhase, StopReport};
 use crate::format::timeouts::Timeouts;
-use crate::node::lifecycle::{Lifecycle, Phase};
+use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
 
@@ -30,7 +30,7 @@ pub(crate) struct Stop {
     phase: StopPhase,
     /// See [`Node::set_queued_requests`](crate::Node::set_queued_requests).
     pub has_queued_requests: bool,
-    /// `Clients::discarded_request_count` when the stop began.
+    /// `ClientTable::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
     report_at: Time,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
@@ -38,7 +38,7 @@ pub(crate) struct Stop {
 }
 
 impl Stop {
-    pub fn new(clients: &Clients) -> Self {
+    pub fn new(clients: &ClientTable) -> Self {
         Self {
             phase: StopPhase::Draining,
             has_queued_requests: false,
@@ -48,16 +48,16 @@ impl Stop {
         }
     }
 
-    pub fn count_discarded_requests(&self, clients: &Clients) -> usize {
+    pub fn count_discarded_requests(&self, clients: &ClientTable) -> usize {
         clients.discarded_request_count - self.initial_discarded_count
     }
 
     /// Whether every accepted request is confirmed.
-    fn is_drained(&self, clients: &Clients) -> bool {
+    fn is_drained(&self, clients: &ClientTable) -> bool {
         !self.has_queued_requests && clients.count_unconfirmed_requests() == 0
     }
 
-    fn advance_phase(&mut self, context: &mut Context, clients: &Clients, participant: &Participant) {
+    fn advance_phase(&mut self, context: &mut Context, clients: &ClientTable, participant: &Participant) {
         let phase = self.phase;
         self.phase = match phase {
             StopPhase::Draining if self.is_drained(clients) => StopPhase::Drained,
@@ -122,16 +122,17 @@ impl Lifecycle {
             }
             _ => Duration::ZERO,
         };
-        self.previous_presence = self.get_presence().map(|presence| Presence { founding_delay, ..presence });
-        self.phase = Phase::Stopped;
+        self.previous_generation_record =
+            self.get_presence().map(|generation_record| GenerationRecord { founding_delay, ..generation_record });
+        self.phase = NodeState::Stopped;
     }
 
     /// Returns the notice of the connections that no barrier has ended, once the stop is over.
     fn advance_stop(&mut self, context: &mut Context) -> Option<NoticeReason> {
-        let stop = self.stop.as_mut().filter(|_| !matches!(self.phase, Phase::Stopped))?;
+        let stop = self.stop.as_mut().filter(|_| !matches!(self.phase, NodeState::Stopped))?;
         let has_timed_out = self.absence_timer.check_timeout(context, self.available_at);
         let participant = match &mut self.phase {
-            Phase::Participating(participant) if participant.delivery.has_seen_quorum => participant,
+            NodeState::Participating(participant) if participant.delivery.has_seen_quorum => participant,
             // No connection has a stream yet.
             _ if stop.is_drained(&self.clients) => return Some(NoticeReason::DaemonStopped),
             _ => return has_timed_out.then_some(NoticeReason::NoQuorum),

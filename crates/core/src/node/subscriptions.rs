@@ -7,7 +7,7 @@ use ordercast_wire::predecessor::Predecessor;
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{Prefix, Start, Target};
 
-use crate::node::lifecycle::Phase;
+use crate::node::lifecycle::NodeState;
 use crate::{ClientKey, Node, ResumptionError};
 
 impl Node {
@@ -42,7 +42,7 @@ impl Node {
         cost_bytes: usize,
     ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
         let delivery = match &self.lifecycle.phase {
-            Phase::Participating(participant) => Some(&participant.delivery),
+            NodeState::Participating(participant) => Some(&participant.delivery),
             _ => None,
         };
         self.lifecycle.clients.subscribe_targets((&self.config, delivery), client, (start, targets), cost_bytes)

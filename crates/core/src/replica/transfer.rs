@@ -11,7 +11,7 @@ use crate::controller::failure_detector::ProgressTracker;
 use crate::format::checked_frame::decode_message;
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::host_list::HostList;
-use crate::format::messages::transfer::{MAX_STEP_BYTES, Part};
+use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage};
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::Ring;
@@ -24,14 +24,14 @@ const GROUP_COST_FACTOR: usize = 8;
 
 pub(super) struct Learner {
     pub channel: Channel,
-    /// Present from [`Part::Start`].
+    /// Present from [`TransferMessage::Start`].
     pub ring: Option<Ring>,
     /// The last entry that the snapshot includes.
     snapshot_seq: u64,
     state: Vec<u8>,
     /// Only holds the groups until the rest has arrived.
     importer: Sequencer,
-    /// Present after [`Part::StateEnd`].
+    /// Present after [`TransferMessage::StateEnd`].
     replicated: Option<ReplicatedState>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
@@ -59,7 +59,7 @@ impl Learner {
             }
             let frame_bytes = frame.len();
             let part = decode_message(frame).inspect_err(|_| context.counters.malformed_datagram_count += 1)?;
-            let cost_factor = if matches!(part, Part::Groups(_)) { GROUP_COST_FACTOR } else { 1 };
+            let cost_factor = if matches!(part, TransferMessage::Groups(_)) { GROUP_COST_FACTOR } else { 1 };
             if !self.load_part(context, part)? {
                 break;
             }
@@ -108,16 +108,16 @@ impl Learner {
     }
 
     /// Returns whether the part is done, or else must be loaded again later.
-    fn load_part(&mut self, context: &mut Context, part: Part) -> Result<bool, Malformed> {
+    fn load_part(&mut self, context: &mut Context, part: TransferMessage) -> Result<bool, Malformed> {
         match part {
-            Part::Start { .. } if self.ring.is_some() || self.replicated.is_some() => return Err(Malformed),
-            Part::Start { config, applied_seq, round_trip } => {
+            TransferMessage::Start { .. } if self.ring.is_some() || self.replicated.is_some() => return Err(Malformed),
+            TransferMessage::Start { config, applied_seq, round_trip } => {
                 self.snapshot_seq = applied_seq;
                 self.ring = Some(Ring::create_learner(context.now, config, applied_seq, round_trip));
             }
-            Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
-            Part::Groups(chunk) => self.importer.import_groups(&chunk)?,
-            Part::StateEnd { entry_offset, new_voter_times, stall_times } => {
+            TransferMessage::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
+            TransferMessage::Groups(chunk) => self.importer.import_groups(&chunk)?,
+            TransferMessage::StateEnd { entry_offset, new_voter_times, stall_times } => {
                 let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
                 let mut sequencer = Sequencer::decode_snapshot(&state, versions)?;
                 sequencer.take_groups(&mut self.importer)?;
@@ -126,12 +126,12 @@ impl Learner {
                 let replicated = ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters);
                 self.replicated = Some(ReplicatedState { progress_tracker, ..replicated });
             }
-            Part::Items(items) => self.older_items.as_mut().ok_or(Malformed)?.import_items(&items),
-            Part::ItemsEnd => {
+            TransferMessage::Items(items) => self.older_items.as_mut().ok_or(Malformed)?.import_items(&items),
+            TransferMessage::ItemsEnd => {
                 let store = &mut self.replicated.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
             }
-            Part::Checkpoint(seq) => {
+            TransferMessage::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);
                 return Ok(self.replicated.as_ref().ok_or(Malformed)?.applied_seq >= seq);
             }

@@ -13,7 +13,7 @@ use ordercast_core::ClientKey;
 use ordercast_shm::open_own_description;
 use ordercast_wire::event::NoticeReason;
 
-use super::Clients;
+use super::ClientServer;
 use super::output::{MAX_BACKLOG_BYTES, Output};
 
 /// A client at its descriptor limit learns of the file by losing the first copy, and frees a descriptor for the second.
@@ -60,7 +60,7 @@ fn check_descriptor_passing() -> io::Result<()> {
     Ok(())
 }
 
-impl Clients {
+impl ClientServer {
     /// Passes the unsent events of an ended stream in a file and then the notice, or else schedules another attempt.
     /// Returns the size of the file.
     pub(super) fn offer_backlog_file(&mut self, key: ClientKey) -> usize {
@@ -110,7 +110,7 @@ impl Clients {
             // The notice then keeps its reason.
             deferred.discard_frames();
         }
-        self.remnants.add_file(self.now, own_file, file_bytes, &mut self.receive_charge.kernel_bytes);
+        self.closed_buffers.add_file(self.now, own_file, file_bytes, &mut self.receive_charge.kernel_bytes);
         Ok(file_bytes)
     }
 }

@@ -28,7 +28,7 @@ use super::subscriptions::Registration;
 const MIN_REFUSAL_INTERVAL_NS: u128 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
+pub enum ConnectionState {
     /// The first frame is incomplete, or waits for a quorum, the release of its client name or its registration.
     Handshake,
     /// The event loop has yet to answer.
@@ -51,7 +51,7 @@ pub struct Connection {
     pub has_new_confirmation: bool,
     /// Whether the next flush must wake a shared-memory client, whatever it publishes.
     pub is_wakeup_due: bool,
-    /// Present while the node knows a connection in `Phase::Handshake`.
+    /// Present while the node knows a connection in `ConnectionState::Handshake`.
     pub registration: Option<Registration>,
     pub receive_queue: ReceiveQueue,
 
@@ -85,7 +85,7 @@ pub struct Connection {
     pub request_charge: RequestCharge,
     /// Whether other requests waited outside the send buffer, or shares applied, when the connection began.
     pub is_opened_in_backlog: bool,
-    pub phase: Phase,
+    pub phase: ConnectionState,
     pub stream: ClientSocket,
     /// Present if the client has announced the capability `SINGLE_PROCESS`. Its exit counts as a hangup.
     pub owner_process: Option<OwnerProcess>,
@@ -131,7 +131,7 @@ impl Connection {
             is_daemon_group_allowed: false,
             request_charge: RequestCharge::default(),
             is_opened_in_backlog: false,
-            phase: Phase::Handshake,
+            phase: ConnectionState::Handshake,
             stream,
             owner_process: None,
             deadline,

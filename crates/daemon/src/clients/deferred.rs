@@ -13,9 +13,9 @@ use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::session::FRAGMENT_BYTES;
 
-use super::connection::{Connection, Phase};
+use super::connection::{Connection, ConnectionState};
 use super::output::{MAX_BACKLOG_BYTES, Output};
-use super::{ClientLimits, Clients};
+use super::{ClientLimits, ClientServer};
 
 /// A frame up to this size does not count against `COPY_BUDGET_BYTES`, unless it follows a deferred one.
 const SMALL_FRAME_BYTES: usize = 4 << 10;
@@ -54,7 +54,7 @@ impl Connection {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Whether copies of a backlog could take the memory that the shared frames need.
     #[inline]
     pub(super) fn prefers_shared_frames(&self) -> bool {
@@ -233,7 +233,7 @@ impl Clients {
         let frame_bytes = self.connections[key].receive_queue.deferred.get_first_frame_bytes();
         let (connection, limits) = (&self.connections[key], &self.options.limits);
         let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes > connection.get_max_queue_bytes(limits)
-            || (connection.phase != Phase::Session
+            || (connection.phase != ConnectionState::Session
                 && self.get_receive_memory_bytes() + frame_bytes > limits.get_max_ended_queue_bytes());
         let uses_reserve = is_at_limit && self.can_use_reserve(key, frame_bytes);
         let prefers_shared_frames = self.prefers_shared_frames();
@@ -250,7 +250,7 @@ impl Clients {
         let unread_bytes = events.queue.get_queued_bytes();
         // The queue of an ended connection outlives the daemon, and its deferred frames do not.
         if (prefers_shared_frames
-            && connection.phase == Phase::Session
+            && connection.phase == ConnectionState::Session
             && unread_bytes >= connection.receive_queue.get_sharing_limit_bytes())
             || (is_at_limit && !uses_reserve && !events.has_retained_space(frame_bytes, is_fragment))
         {

@@ -8,8 +8,8 @@ use ordercast_core::ClientKey;
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
-use super::Clients;
-use super::connection::{Connection, Phase};
+use super::ClientServer;
+use super::connection::{Connection, ConnectionState};
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
 use super::output::Output;
@@ -20,7 +20,7 @@ const NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The writes within this time after a read from a blocked socket are its refill.
 const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
 
-impl Clients {
+impl ClientServer {
     /// Implements `Output::prefetch_clients`. The accesses within each pass are independent, so their misses overlap.
     pub fn prefetch_clients(&self, keys: &[ClientKey]) {
         let iterate_connections = || keys.iter().filter_map(|&key| self.connections.get(key));
@@ -63,7 +63,9 @@ impl Clients {
     /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
     pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
         let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
-        if *phase == Phase::Session && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err() {
+        if *phase == ConnectionState::Session
+            && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err()
+        {
             self.evict_slow_reader(key, "receive_limit_bytes");
         }
     }
@@ -157,7 +159,7 @@ impl Clients {
     /// Removes a connection once its output is written, or after `timeout`.
     pub(super) fn end_connection(&mut self, key: ClientKey, timeout: Duration) {
         let connection = &mut self.connections[key];
-        connection.phase = Phase::Ended;
+        connection.phase = ConnectionState::Ended;
         connection.deadline = self.now + timeout;
         self.schedule.set_timer(key, connection, self.now + timeout);
         self.schedule.add_flush(key, connection);
@@ -210,7 +212,7 @@ impl Clients {
             return self.handle_socket_error(key, error);
         }
         connection.send_notice_if_due();
-        if connection.phase == Phase::Ended && connection.get_queued_bytes() == 0 {
+        if connection.phase == ConnectionState::Ended && connection.get_queued_bytes() == 0 {
             connection.handle_hangup();
             self.schedule.mark_runnable(key, connection);
         }
@@ -228,7 +230,7 @@ impl Clients {
                 && connection.read_at.is_some_and(|time| self.now - time < MAX_REFILL_TIME));
         let has_missed_refill = is_refill
             && output.reported_backlog.is_none()
-            && connection.phase == Phase::Session
+            && connection.phase == ConnectionState::Session
             && is_buffer_empty(&connection.stream, connection.extra_socket_bytes)?;
         output.write_backlog(&connection.stream)?;
         let has_read = connection.receive_queue.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes;

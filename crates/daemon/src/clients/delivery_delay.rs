@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 
-use super::Clients;
+use super::ClientServer;
 use super::reader_lag::{DeliveryClock, MIN_EXPLAINING_DELAY};
 
 /// A daemon's suspension, resumption or removal causes a view in each group of its clients at once. A reader must begin
@@ -24,7 +24,7 @@ pub struct DeliveryDelay {
     updated_at: Time,
     /// The stream has delivered the events that were ordered before this time.
     current_at: Time,
-    /// The highest age of `current_at` since [`Clients::take_max_lag`].
+    /// The highest age of `current_at` since [`ClientServer::take_max_lag`].
     max_lag: Duration,
     /// By daemon name, the delays that have not ended.
     origin_delays: HashMap<String, Duration>,
@@ -72,7 +72,7 @@ impl DeliveryDelay {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Starts each iteration, and returns for how long the process was paused. `deadline` is when the iteration was due.
     pub fn update_delivery_delay(&mut self, now: Time, deadline: Time, state: State) -> Duration {
         self.delivery_delay.has_short_queues = self.is_near_receive_budget();

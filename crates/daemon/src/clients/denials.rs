@@ -9,7 +9,7 @@ use ordercast_core::{ClientKey, Node};
 use ordercast_wire::session::{JoinRefusal, SendDenial, write_join_refusal};
 use ordercast_wire::subscription::{Prefix, SubscriptionEvent};
 
-use super::Clients;
+use super::ClientServer;
 use super::access::{AccessPolicy, AccessRule, Permissions};
 use super::credentials::read_credentials;
 use super::input::InputError;
@@ -75,7 +75,7 @@ impl AccessState {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Applies to each request that is accepted from now on. `None` allows everything.
     pub fn set_access_rules(&mut self, rules: Option<Vec<AccessRule>>) {
         for &key in self.sessions.values() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ordercast_core::ClientKey;
 use ordercast_wire::event::NoticeReason;
 
-use super::Clients;
+use super::ClientServer;
 
 /// The logger truncates a value at 2,000 characters, and a name has at most 255 bytes.
 const MAX_LINE_NAME_BYTES: usize = 1700;
@@ -14,7 +14,7 @@ const MAX_LINE_NAME_BYTES: usize = 1700;
 /// The daemon's maintenance empties it twice a second.
 pub type UnloggedNames = BTreeMap<(String, bool), Vec<String>>;
 
-impl Clients {
+impl ClientServer {
     pub(super) fn record_disconnect(&mut self, key: ClientKey, reason: NoticeReason) {
         let connection = &self.connections[key];
         *self.counters.disconnect_counts.entry(reason.to_string()).or_default() += 1;

@@ -20,7 +20,7 @@ use ordercast_wire::handshake::{
 };
 
 use super::client_socket::ClientSocket;
-use super::connection::{Connection, Phase};
+use super::connection::{Connection, ConnectionState};
 use super::credentials::read_credentials;
 use super::input::{Input, InputError};
 use super::output::Output;
@@ -28,7 +28,7 @@ use super::owner_process::OwnerProcess;
 use super::receive_queue::ReceiveQueue;
 use super::request_budget::SMALL_FRAME_BYTES;
 use super::socket_buffer::resize_buffer;
-use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
+use super::{ClientServer, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// `LEASE_DENIALS` and every lower bit.
@@ -44,7 +44,7 @@ pub const PREDECESSOR_FAULT: &str =
 /// Most connections that one `poll_input` accepts.
 pub const MAX_ACCEPT_COUNT: usize = 8;
 
-/// An admin query that awaits [`Clients::send_reply`].
+/// An admin query that awaits [`ClientServer::send_reply`].
 #[derive(Debug)]
 pub struct Query {
     /// The client's JSON, not yet validated.
@@ -72,7 +72,7 @@ impl From<io::Error> for Rejection {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Returns the oldest unanswered query.
     pub fn take_query(&mut self) -> Option<Query> {
         self.queries.pop_front()
@@ -80,7 +80,7 @@ impl Clients {
 
     /// Whether the client of `query` is still connected.
     pub fn awaits_reply(&self, query: &Query) -> bool {
-        let phase = Phase::Query { serial_number: query.serial_number };
+        let phase = ConnectionState::Query { serial_number: query.serial_number };
         self.connections.get(query.key).is_some_and(|connection| connection.phase == phase)
     }
 
@@ -128,25 +128,25 @@ impl Clients {
             resize_buffer(&connection.stream, 0).and_then(|()| self.epoll.add(&connection.stream, event))
         {
             self.reject_connection(key, io::Error::from(error).into());
-        } else if self.connections.len() + self.remnants.get_count() > max_count {
+        } else if self.connections.len() + self.closed_buffers.get_count() > max_count {
             let message = format!(
                 "the daemon has {max_count} connections, the most that max_client_count allows; {} of them have ended, \
                  and their clients have yet to close them",
-                self.remnants.get_count()
+                self.closed_buffers.get_count()
             );
             self.reject_connection(key, Rejection(RejectReason::ResourceLimit, message));
         }
     }
 
-    /// Gives a connection in `Phase::Handshake` one time slice, and returns its cost.
+    /// Gives a connection in `ConnectionState::Handshake` one time slice, and returns its cost.
     pub(super) fn continue_handshake(&mut self, key: ClientKey, node: &mut Node) -> usize {
         self.held_hellos.remove(&key);
         if self.connections[key].output.is_closed() {
-            self.connections[key].phase = Phase::Ended;
+            self.connections[key].phase = ConnectionState::Ended;
         } else if let Err(rejection) = self.handle_opening(key, node) {
             self.reject_connection(key, rejection);
         }
-        if self.connections[key].phase == Phase::Handshake {
+        if self.connections[key].phase == ConnectionState::Handshake {
             return 0;
         }
         self.cancel_registration(key, node);
@@ -181,7 +181,7 @@ impl Clients {
                 return Err(Rejection(RejectReason::ResourceLimit, message));
             } else if is_ended && input.buffer.get_size() == 0 {
                 // `ordercast reload` and health checks connect without a request.
-                connection.phase = Phase::Ended;
+                connection.phase = ConnectionState::Ended;
             } else if is_ended {
                 let message = "the connection ended within its first frame".to_owned();
                 return Err(Rejection(RejectReason::InvalidHandshake, message));
@@ -210,7 +210,7 @@ impl Clients {
             }
             Opening::Query(body) => {
                 self.serial_number += 1;
-                connection.phase = Phase::Query { serial_number: self.serial_number };
+                connection.phase = ConnectionState::Query { serial_number: self.serial_number };
                 connection.deadline = self.now + ANSWER_TIMEOUT;
                 self.schedule.set_timer(key, connection, self.now + ANSWER_TIMEOUT);
                 self.queries.push_back(Query { body: body.to_vec(), key, serial_number: self.serial_number });
@@ -271,7 +271,7 @@ impl Clients {
             return Err(rejection);
         }
         let connection = &mut self.connections[key];
-        connection.phase = Phase::Session;
+        connection.phase = ConnectionState::Session;
         self.sessions.insert(connection.name.clone(), key);
         self.schedule.set_timer(key, connection, Time::NEVER);
         self.schedule.mark_runnable(key, connection);

@@ -17,8 +17,8 @@ use ordercast_shm::DaemonChannel;
 use ordercast_wire::handshake::{Answer, RejectReason};
 
 use super::client_socket::ClientSocket;
-use super::connection::Phase;
-use super::{Clients, LISTENER_TOKEN};
+use super::connection::ConnectionState;
+use super::{ClientServer, LISTENER_TOKEN};
 
 /// How long the listener is ignored after `accept` has failed.
 const BACKOFF_INTERVAL: Duration = Duration::from_millis(100);
@@ -153,7 +153,7 @@ impl Listener {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Restores the listening socket if necessary. The error says why no new client can connect.
     pub fn repair_listener(&mut self) -> anyhow::Result<()> {
         let Some(previous_listener) = self.listener.repair_socket(&self.epoll)? else { return Ok(()) };
@@ -166,7 +166,7 @@ impl Clients {
 }
 
 /// Removes the socket file, and rejects every connection that still awaits its first answer.
-impl Drop for Clients {
+impl Drop for ClientServer {
     fn drop(&mut self) {
         // The path may belong to a successor by now.
         if self.listener.has_own_file() {
@@ -178,7 +178,7 @@ impl Drop for Clients {
             Answer::Reject { reason: RejectReason::Stopping, message: &ConnectError::Stopping.to_string() }.encode();
         self.listener.reject_waiting_connections(&frame, u64::MAX);
         for (_, connection) in &self.connections {
-            if matches!(connection.phase, Phase::Handshake | Phase::Query { .. }) {
+            if matches!(connection.phase, ConnectionState::Handshake | ConnectionState::Query { .. }) {
                 send_rejection(&connection.stream, &frame);
             }
         }

@@ -1,11 +1,12 @@
 //! The daemon's client connections: the listener, the handshake, flow control and bounded receive queues.
 //!
-//! The event loop calls [`Clients::poll_input`], then `Node::poll_output`, then [`Clients::flush_output`]. Each call
+//! The event loop calls [`ClientServer::poll_input`], then `Node::poll_output`, then [`ClientServer::flush_output`]. Each call
 //! does a bounded amount of work, and none blocks.
 
 mod access;
 mod backlog_file;
 mod client_socket;
+mod closed_buffers;
 mod connection;
 mod credentials;
 mod credit;
@@ -23,7 +24,6 @@ mod owner_process;
 mod reader_lag;
 mod receive_budget;
 mod receive_queue;
-mod remnants;
 mod request_budget;
 mod requests;
 mod schedule;
@@ -46,7 +46,8 @@ use slab::Slab;
 
 use access::AccessPolicy;
 pub use access::AccessRule;
-use connection::{Connection, Phase};
+use closed_buffers::ClosedConnectionBuffers;
+use connection::{Connection, ConnectionState};
 use delivery_delay::DeliveryDelay;
 pub use delivery_delay::MAX_ITERATION_DELAY;
 pub use handshake::{PREDECESSOR_FAULT, Query};
@@ -57,7 +58,6 @@ use output::Output;
 use owner_process::OwnerProcess;
 use reader_lag::MIN_ALLOWED_LAG;
 use receive_budget::ReceiveCharge;
-use remnants::Remnants;
 use request_budget::{RequestBudget, RequestCharge};
 use schedule::Schedule;
 use shared_frames::SharedFrames;
@@ -84,7 +84,7 @@ const WAKEUP_TOKEN_BIT: u64 = 1 << 62;
 const LISTENER_TOKEN: u64 = u64::MAX;
 
 /// All connections on the client socket.
-pub struct Clients {
+pub struct ClientServer {
     options: ClientOptions,
     epoll: Epoll,
     epoll_events: Vec<EpollEvent>,
@@ -106,12 +106,12 @@ pub struct Clients {
     schedule: Schedule,
     /// `None` allows every request.
     access_policy: Option<AccessPolicy>,
-    remnants: Remnants,
+    closed_buffers: ClosedConnectionBuffers,
     request_budget: RequestBudget,
     queries: VecDeque<Query>,
     /// Numbers generated client names and queries.
     serial_number: u64,
-    /// The sum of the connections' charges, and the memory of `remnants`.
+    /// The sum of the connections' charges, and the memory of `closed_buffers`.
     receive_charge: ReceiveCharge,
     shared_frames: SharedFrames,
     /// Bytes of large frames that were copied at once in this iteration.
@@ -132,7 +132,7 @@ pub struct Clients {
     running_processes: HashSet<OwnerProcess>,
 }
 
-impl Clients {
+impl ClientServer {
     /// Listens at `options.socket_path`. It replaces the socket file of a daemon that no longer runs.
     pub fn bind(mut options: ClientOptions, now: Time) -> io::Result<Self> {
         if let Err(error) = check_aio_support() {
@@ -154,7 +154,7 @@ impl Clients {
             undrained_sessions: BTreeSet::new(),
             discarded_request_count: 0,
             schedule: Schedule::default(),
-            remnants: Remnants::default(),
+            closed_buffers: ClosedConnectionBuffers::default(),
             request_budget: RequestBudget::default(),
             queries: VecDeque::new(),
             serial_number: 0,
@@ -216,7 +216,7 @@ impl Clients {
         self.check_receive_budget();
         let timer_deadline = self.schedule.expire_timers(&mut self.connections, now);
         let listener_deadline = self.listener.resume_if_due(&self.epoll, now);
-        let timer_deadline = timer_deadline.min(self.remnants.get_deadline().max(now));
+        let timer_deadline = timer_deadline.min(self.closed_buffers.get_deadline().max(now));
         if self.schedule.has_work(share_bytes.is_some())
             || (share_bytes.is_none() && !self.undrained_sessions.is_empty())
             || self.has_more_epoll_events
@@ -261,11 +261,12 @@ impl Clients {
     /// Gives a connection one time slice, and returns its cost.
     fn serve_connection(&mut self, key: ClientKey, node: &mut Node) -> usize {
         let cost_bytes = match self.connections[key].phase {
-            Phase::Handshake => self.continue_handshake(key, node),
-            Phase::Session => self.serve_session(key, node, false),
-            Phase::Query { .. } | Phase::Ended => 0,
+            ConnectionState::Handshake => self.continue_handshake(key, node),
+            ConnectionState::Session => self.serve_session(key, node, false),
+            ConnectionState::Query { .. } | ConnectionState::Ended => 0,
         };
-        let has_last_output = matches!(self.connections[key].phase, Phase::Query { .. } | Phase::Ended);
+        let has_last_output =
+            matches!(self.connections[key].phase, ConnectionState::Query { .. } | ConnectionState::Ended);
         let output_cost_bytes = if has_last_output { self.serve_last_output(key) } else { 0 };
         self.collect_closed_output(key);
         self.update_request_charge(key, cost_bytes > 0);
@@ -277,7 +278,7 @@ impl Clients {
         let connection = &mut self.connections[key];
         let Output::Closed(queue) = &mut connection.output else { return };
         if let Some(queue) = queue.take() {
-            self.remnants.add_queue(self.now, *queue, &mut self.receive_charge.kernel_bytes);
+            self.closed_buffers.add_queue(self.now, *queue, &mut self.receive_charge.kernel_bytes);
         }
         self.shared_frames.take_discarded_frames(&mut connection.receive_queue.deferred);
         connection.update_charge(&mut self.receive_charge);
@@ -285,7 +286,7 @@ impl Clients {
 
     /// Unmapping a queue takes much longer than a time slice, so time slices do not wait for all those of a mass disconnect.
     fn free_closed_connections(&mut self) {
-        self.remnants.release_memory(self.now, &mut self.receive_charge.kernel_bytes);
+        self.closed_buffers.release_memory(self.now, &mut self.receive_charge.kernel_bytes);
         for _ in 0..MAX_REMOVAL_COUNT {
             let Some(key) = self.schedule.take_removal(&mut self.connections) else { return };
             self.remove_connection(key);
@@ -303,7 +304,7 @@ impl Clients {
         let _ = self.epoll.delete(&connection.stream);
         match &connection.input {
             Input::Queue(requests) => _ = self.epoll.delete(&requests.wakeup),
-            Input::Socket(_) => self.remnants.add_socket(
+            Input::Socket(_) => self.closed_buffers.add_socket(
                 self.now,
                 connection.stream,
                 extra_socket_bytes,
@@ -341,7 +342,7 @@ impl Clients {
             }
             connection.release_idle_memory();
             connection.update_charge(&mut self.receive_charge);
-            if connection.phase == Phase::Session && connection.output.request_credit_frame() {
+            if connection.phase == ConnectionState::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
             }
             if connection.request_charge.buffer_bytes > 0 {
@@ -352,8 +353,8 @@ impl Clients {
     }
 }
 
-/// The epoll descriptor. It is readable while [`Clients::poll_input`] has new events to read.
-impl AsFd for Clients {
+/// The epoll descriptor. It is readable while [`ClientServer::poll_input`] has new events to read.
+impl AsFd for ClientServer {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.epoll.0.as_fd()
     }

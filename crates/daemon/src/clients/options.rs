@@ -19,7 +19,7 @@ pub struct ClientOptions {
     pub access_rules: Option<Vec<AccessRule>>,
 }
 
-impl super::Clients {
+impl super::ClientServer {
     pub fn set_removal_timeout(&mut self, removal_timeout: Duration) {
         let options = &mut self.options;
         (options.removal_timeout, options.min_removal_timeout) =

@@ -25,7 +25,7 @@ pub const MAX_BACKLOG_BYTES: usize = 2 * FRAGMENT_BYTES + (1 << 10);
 pub enum Output {
     Socket(Box<SocketOutput>),
     Queue(EventSender),
-    /// Discards every frame. It has the queue until that becomes a remnant.
+    /// Discards every frame. It has the queue until that becomes a closed buffer.
     Closed(Option<Box<ClosedEventQueue>>),
 }
 

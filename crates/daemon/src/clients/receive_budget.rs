@@ -2,8 +2,8 @@
 
 use ordercast_wire::event::NoticeReason;
 
-use super::Clients;
-use super::connection::Phase;
+use super::ClientServer;
+use super::connection::ConnectionState;
 
 /// How far below the receive budget its enforcement goes. A smaller margin would scan the connections for every frame,
 /// and a larger one would free too many pages in one iteration.
@@ -18,7 +18,7 @@ pub struct ReceiveCharge {
     pub heap_bytes: usize,
 }
 
-impl Clients {
+impl ClientServer {
     #[inline]
     pub(super) fn get_receive_memory_bytes(&self) -> usize {
         self.receive_charge.kernel_bytes + self.receive_charge.heap_bytes + self.shared_frames.get_memory_bytes()
@@ -78,7 +78,7 @@ impl Clients {
         while !self.free_discarded_frames(target_bytes)
             && let Some((is_closed, _, key)) = candidates.pop()
         {
-            if self.connections[key].phase == Phase::Session && !is_closed {
+            if self.connections[key].phase == ConnectionState::Session && !is_closed {
                 self.evict_slow_reader(key, "receive_budget_bytes");
             } else if !is_closed {
                 self.close_last_output(key, "receive_budget_bytes");

@@ -7,7 +7,7 @@ use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::session::MAX_REQUEST_FRAME_BYTES;
 
-use super::Clients;
+use super::ClientServer;
 use super::input::{Input, InputError};
 
 /// Most bytes that one time slice reads from a socket.
@@ -39,7 +39,7 @@ pub struct RequestBudget {
     exemption: Option<(ClientKey, Duration)>,
 }
 
-impl Clients {
+impl ClientServer {
     pub(super) fn has_request_space(&self) -> bool {
         self.request_budget.total.buffer_bytes < self.options.limits.request_budget_bytes
     }

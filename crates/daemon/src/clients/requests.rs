@@ -9,8 +9,8 @@ use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 use ordercast_wire::subscription::SubscriptionRequest;
 
-use super::Clients;
-use super::connection::{Connection, Phase};
+use super::ClientServer;
+use super::connection::{Connection, ConnectionState};
 use super::input::{Input, InputError};
 use super::output::Output;
 use super::request_budget::READ_BYTES;
@@ -29,7 +29,7 @@ enum SliceEnd {
     WindowFull,
 }
 
-impl Clients {
+impl ClientServer {
     /// Closes every request queue, starts the node's graceful stop, and begins to submit the accepted requests.
     pub fn begin_stop(&mut self, node: &mut Node) {
         self.undrained_sessions = self.sessions.values().copied().collect();
@@ -44,7 +44,7 @@ impl Clients {
             && self.get_fair_share(node).is_none()
         {
             // No session begins during a stop, so a reused key has another phase.
-            if self.connections.get(key).is_some_and(|connection| connection.phase == Phase::Session) {
+            if self.connections.get(key).is_some_and(|connection| connection.phase == ConnectionState::Session) {
                 self.serve_session(key, node, true);
             }
             if self.get_fair_share(node).is_none() {

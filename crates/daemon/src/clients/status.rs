@@ -6,7 +6,7 @@ use nix::sys::socket::{getsockopt, sockopt};
 use ordercast_wire::handshake::Transport;
 use serde::{Deserialize, Serialize};
 
-use super::Clients;
+use super::ClientServer;
 use super::input::Input;
 
 /// One registered client. Counts are totals since it connected.
@@ -62,7 +62,7 @@ pub struct ClientCounters {
     pub resumption_failure_counts: BTreeMap<String, u64>,
 }
 
-impl Clients {
+impl ClientServer {
     /// Returns the registered clients, in no particular order.
     pub fn list_clients(&mut self) -> Vec<ClientStatus> {
         let describe_client = |&key| {
@@ -97,7 +97,7 @@ impl Clients {
                 .buffer_bytes
                 .max(request_charge.closed_bytes)
                 .max(request_charge.unwritten_bytes) as u64,
-            remnant_count: self.remnants.get_count() as u64,
+            remnant_count: self.closed_buffers.get_count() as u64,
             ..self.counters.clone()
         };
         for &key in self.sessions.values() {

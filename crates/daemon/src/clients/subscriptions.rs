@@ -13,7 +13,7 @@ use ordercast_wire::predecessor::{PREDECESSOR_FRAME, Predecessor};
 use ordercast_wire::session::get_frame_cost_bytes;
 use ordercast_wire::subscription::{SUBSCRIBE_FRAME, SubscriptionRequest, Target, UNSUBSCRIBE_FRAME};
 
-use super::Clients;
+use super::ClientServer;
 use super::access::Permissions;
 use super::credentials::read_credentials;
 use super::denials::AccessState;
@@ -39,7 +39,7 @@ impl AccessState {
     }
 }
 
-impl Clients {
+impl ClientServer {
     /// Advances the registration of a hello that `node` knows. Returns `None` until that is ordered or `deadline` has
     /// expired, and then whether it is ordered.
     pub(super) fn poll_registration(

@@ -17,7 +17,7 @@ use ordercast_core::{Node, Time};
 use ordercast_wire::handshake::{Answer, Hello, Opening, RejectReason, Transport};
 
 use self::fixture::{DiscardedOutput, Fixture, found_generation};
-use super::{ClientLimits, Clients, Phase};
+use super::{ClientLimits, ClientServer, ConnectionState};
 use crate::ConfigSource;
 
 #[test]
@@ -25,7 +25,7 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
     let directory = tempfile::tempdir().unwrap();
     let socket_path = directory.path().join("daemon.sock");
     let config = ConfigSource { socket_path: Some(socket_path.clone()), ..Default::default() }.load_config().unwrap();
-    let mut clients = Clients::bind(config.get_client_options(), Time(0)).unwrap();
+    let mut clients = ClientServer::bind(config.get_client_options(), Time(0)).unwrap();
     let mut node = Node::new(config.node, 1, Time(0));
     found_generation(&mut node);
     let mut frame = Vec::new();
@@ -35,14 +35,17 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
     let [mut first, mut second] = [(); 2].map(|()| UnixStream::connect(&socket_path).unwrap());
     first.write_all(&frame).unwrap();
     clients.poll_input(Time(0), &mut node);
-    assert_eq!([clients.connections[0].phase, clients.connections[1].phase], [Phase::Session, Phase::Handshake]);
+    assert_eq!(
+        [clients.connections[0].phase, clients.connections[1].phase],
+        [ConnectionState::Session, ConnectionState::Handshake]
+    );
 
     // Unlike a close, this also takes effect while another test's child process has inherited the descriptor.
     first.shutdown(std::net::Shutdown::Both).unwrap();
     second.write_all(&frame).unwrap();
     clients.connections[1].is_socket_readable = true;
     clients.serve_connection(1, &mut node);
-    assert_eq!(clients.connections[1].phase, Phase::Handshake);
+    assert_eq!(clients.connections[1].phase, ConnectionState::Handshake);
     assert!(clients.connections[0].disconnect_cause.is_some());
 }
 
@@ -50,7 +53,7 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
 #[test]
 fn stop_submits_no_request_beyond_the_send_buffer() {
     let mut fixture = Fixture::new(ClientLimits::default());
-    let count_bytes = |clients: &Clients| -> u64 {
+    let count_bytes = |clients: &ClientServer| -> u64 {
         clients.connections.iter().map(|(_, connection)| connection.credit.get_unconfirmed_bytes()).sum()
     };
     let mut senders = fixture.connect_readers(Transport::SharedMemory, 10);
@@ -62,7 +65,7 @@ fn stop_submits_no_request_beyond_the_send_buffer() {
     fixture.clients.begin_stop(&mut fixture.node);
     assert_eq!(count_bytes(&fixture.clients), full_bytes, "the stop has overfilled the send buffer");
 
-    // The node orders the whole send buffer before `Clients` can refill it.
+    // The node orders the whole send buffer before `ClientServer` can refill it.
     let mut now = Time(0) + Duration::from_secs(5);
     while now < Time(0) + Duration::from_secs(8) {
         now = fixture.node.poll_output(now, &mut DiscardedOutput).min(now + Duration::from_millis(10));

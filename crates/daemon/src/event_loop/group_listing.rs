@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ordercast_core::{GroupCursor, Node};
 
-use crate::clients::{Clients, Query};
+use crate::clients::{ClientServer, Query};
 
 /// The JSON that one iteration encodes.
 const STEP_BYTES: usize = 120 << 10;
@@ -27,7 +27,7 @@ impl GroupListings {
         !self.queries.is_empty()
     }
 
-    pub fn continue_reply(&mut self, node: &Node, clients: &mut Clients) {
+    pub fn continue_reply(&mut self, node: &Node, clients: &mut ClientServer) {
         if !self.has_work() {
             return;
         }

@@ -36,7 +36,7 @@ impl EventLoop {
         // After a fault, another daemon may own the socket's path and the files next to it.
         if listener_fault.is_none() {
             self.lease_file.restore_file();
-            self.presence_file.restore_file();
+            self.generation_file.restore_file();
             self.token_file.restore_file();
         }
         let predecessor_fault = self.node.has_departing_predecessor().then(|| PREDECESSOR_FAULT.to_owned());

@@ -7,12 +7,12 @@ mod addresses;
 mod control;
 mod cpu_sampler;
 mod diagnosis;
+mod generation_file;
 mod group_listing;
 mod lease_file;
 mod maintenance;
 mod operations;
 mod output;
-mod presence_file;
 mod process_file;
 mod restore;
 mod scheduling;
@@ -32,16 +32,16 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::control::CallQueue;
+use self::generation_file::GenerationFile;
 use self::group_listing::GroupListings;
 use self::lease_file::LeaseFile;
 use self::maintenance::Maintenance;
 use self::output::NodeOutput;
-use self::presence_file::PresenceFile;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use self::token_file::TokenFile;
 use crate::admin::{VariantName, get_build_info};
-use crate::clients::{Clients, MAX_ITERATION_DELAY};
+use crate::clients::{ClientServer, MAX_ITERATION_DELAY};
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
 use crate::monitoring::History;
@@ -68,7 +68,7 @@ struct Readiness {
 pub struct EventLoop {
     node: Node,
     network: Network,
-    clients: Clients,
+    clients: ClientServer,
     calls: CallQueue,
     group_listings: GroupListings,
     surveys: Surveys,
@@ -76,7 +76,7 @@ pub struct EventLoop {
     priority: Priority,
     restore_guard: RestoreGuard,
     lease_file: LeaseFile,
-    presence_file: PresenceFile,
+    generation_file: GenerationFile,
     _process_file: Option<ProcessFile>,
     token_file: TokenFile,
     role: Role,
@@ -108,7 +108,7 @@ impl EventLoop {
     /// Binds the UDP and client sockets. `metrics_address` is only reported.
     pub fn new(config: &Config, metrics_address: Option<SocketAddr>) -> anyhow::Result<Self> {
         let network = Network::bind_sockets(config)?;
-        let clients = Clients::bind(config.get_client_options(), read_clock())
+        let clients = ClientServer::bind(config.get_client_options(), read_clock())
             .with_context(|| format!("cannot listen at socket_path = {:?}", config.socket_path))?;
         let mut node_config = config.node.clone();
         node_config.tuning.receive_buffer_bytes = network.get_usable_buffer_bytes();
@@ -134,8 +134,8 @@ impl EventLoop {
         let now = read_clock();
         let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
-        let (presence_file, presence) = PresenceFile::open(config)?;
-        node_config.tuning.inherited_presence = presence;
+        let (generation_file, generation_record) = GenerationFile::open(config)?;
+        node_config.tuning.inherited_presence = generation_record;
         let token_file = TokenFile::open(&config.socket_path);
         let process_id = draw_unique_value();
         let process_file = ProcessFile::open(config, process_id);
@@ -152,7 +152,7 @@ impl EventLoop {
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
             lease_file,
-            presence_file,
+            generation_file,
             _process_file: process_file,
             token_file,
             role: Role::Leaf,
@@ -186,7 +186,7 @@ impl EventLoop {
         scheduling::lower_timer_slack();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
-            self.presence_file.store_presence(self.node.get_presence())?;
+            self.generation_file.store_generation_record(self.node.get_presence())?;
         }
         self.clients.log_disconnects();
         self.token_file.restore_file();

@@ -201,7 +201,7 @@ impl EventLoop {
         self.config.check_replaced_names(&config)?;
         self.check_reload(&config.node)?;
         anyhow::ensure!(config.file.access.is_some() || !self.node.must_keep_access_rules(), MISSING_ACCESS_RULES);
-        self.presence_file.set_keys(&config.keys)?;
+        self.generation_file.set_keys(&config.keys)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
         if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {
             config.node.failure_domain = self.node.get_status().failure_domain;

@@ -9,14 +9,14 @@ use ordercast_core::{ClientKey, CopyBacklog, Output, ReceiveSpace, ResumptionFai
 use ordercast_wire::event::NoticeReason;
 
 use super::token_file::TokenFile;
-use crate::clients::Clients;
+use crate::clients::ClientServer;
 use crate::clock::read_clock;
 use crate::monitoring::History;
 use crate::network::Outbound;
 
 pub(super) struct NodeOutput<'a> {
     pub sender: &'a mut Outbound,
-    pub clients: &'a mut Clients,
+    pub clients: &'a mut ClientServer,
     pub history: &'a mut History,
     pub token_file: &'a mut TokenFile,
 }

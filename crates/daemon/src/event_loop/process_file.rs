@@ -11,7 +11,7 @@ use std::path::Path;
 use nix::fcntl::{Flock, FlockArg};
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
-use super::presence_file::BOOT_ID_PATH;
+use super::generation_file::BOOT_ID_PATH;
 use crate::config::Config;
 
 const MAX_FILE_BYTES: u64 = 256;

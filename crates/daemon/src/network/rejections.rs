@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ordercast_core::{Node, QuorumMark, Time};
+use ordercast_core::{ActiveClusterDigest, Node, Time};
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use socket2::Socket;
 
@@ -39,7 +39,7 @@ pub struct Rejections {
     due_notices: Vec<SocketAddr>,
     due_marks: BTreeSet<SocketAddr>,
     /// At most one for each of `MAX_DAEMON_COUNT` addresses.
-    received_marks: BTreeMap<SocketAddr, QuorumMark>,
+    received_marks: BTreeMap<SocketAddr, ActiveClusterDigest>,
 }
 
 /// Returns why the sender of `datagram` rejects this daemon's datagrams, if it is a notice.
@@ -50,7 +50,7 @@ pub fn parse_notice(datagram: &[u8]) -> Option<OpenError> {
     Some(if version == VERSION { OpenError::Unauthentic } else { OpenError::Version(version) })
 }
 
-fn parse_mark(datagram: &[u8]) -> Option<QuorumMark> {
+fn parse_mark(datagram: &[u8]) -> Option<ActiveClusterDigest> {
     datagram.get(1..)?.strip_prefix(NOTICE_TEXT)?.try_into().ok()
 }
 
@@ -95,10 +95,10 @@ impl Rejections {
     #[inline]
     pub fn exchange_marks(&mut self, socket: &Socket, node: &mut Node) {
         while let Some(address) = self.due_marks.pop_first() {
-            node.get_quorum_mark().inspect(|mark| send_notice(socket, address, mark));
+            node.get_active_cluster_digest().inspect(|mark| send_notice(socket, address, mark));
         }
         while let Some((source, mark)) = self.received_marks.pop_first() {
-            node.handle_quorum_mark(source, mark);
+            node.handle_active_cluster_digest(source, mark);
         }
     }
 

@@ -19,12 +19,12 @@ const MAX_RUN_BYTES: usize = 65_507;
 const FLUSH_THRESHOLD_BYTES: usize = 128 << 10;
 
 /// Consecutive datagrams in the buffer that one GSO send can carry.
-struct Run {
+struct GsoBatch {
     range: Range<usize>,
     segment_bytes: usize,
 }
 
-impl Run {
+impl GsoBatch {
     fn can_append(&self, datagram_bytes: usize) -> bool {
         let size = self.range.len();
         datagram_bytes <= self.segment_bytes
@@ -49,7 +49,7 @@ pub struct Sender {
     buffer: Vec<u8>,
     /// The destinations and the datagrams of the open batch.
     destinations: Vec<SocketAddr>,
-    runs: Vec<Run>,
+    runs: Vec<GsoBatch>,
     /// The closed batches.
     messages: Vec<Message>,
     table: SendTable,
@@ -100,7 +100,7 @@ impl Sender {
         let uses_gso = self.uses_gso && (self.is_offload_allowed || self.is_offload_probe);
         match self.runs.last_mut() {
             Some(run) if uses_gso && run.can_append(end - start) => run.range.end = end,
-            _ => self.runs.push(Run { range: start..end, segment_bytes: end - start }),
+            _ => self.runs.push(GsoBatch { range: start..end, segment_bytes: end - start }),
         }
         if end >= FLUSH_THRESHOLD_BYTES {
             self.flush_datagrams();

@@ -361,14 +361,14 @@ fn cluster_forms_after_restarts_with_new_names_at_the_same_addresses() {
 
 /// Host 3 starts before the other hosts' reloads. For 2 s, either it or the sole ring member has no address for the two leaves.
 /// Returns the refusals of host 3 at that time, and asserts that the lookups end them.
-fn add_host_during_slow_lookups(is_applicant_unresolved: bool) -> Vec<Refusal> {
+fn add_host_during_slow_lookups(is_requester_unresolved: bool) -> Vec<Refusal> {
     let mut parameters = Parameters { configured_host_count: 3, ..build_parameters(4) };
     (parameters.settings.ring_size, parameters.settings.commit_copies) = (1, 1);
     let mut simulation = Simulation::new(parameters);
     simulation.start_cluster(3);
     simulation.cluster.set_host_list(3, &[0, 1, 2, 3]);
     let member = simulation.cluster.list_ring_members()[0];
-    let host = if is_applicant_unresolved { 3 } else { member };
+    let host = if is_requester_unresolved { 3 } else { member };
     let resolved_hosts = simulation.cluster.get_config_mut(host).hosts.clone();
     let mut hosts = resolved_hosts.clone();
     (0..3).filter(|&index| index != member).for_each(|index| hosts[index].address = None);

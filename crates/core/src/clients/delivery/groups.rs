@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::state_views::StateViews;
 use super::{BYTES_PER_WORK_UNIT, MAX_PREFETCH_COUNT};
 use crate::base::member_list::{MemberList, locate_members};
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::format::datagram::Malformed;
 use crate::format::group_table::{GroupCursor, GroupTable};
 use crate::format::item::MemberStateChange;
@@ -34,14 +34,14 @@ struct Recipient {
 
 impl Recipient {
     /// Returns `None` unless the connection is open.
-    fn new(clients: &Clients, connection_id: u64) -> Option<Self> {
+    fn new(clients: &ClientTable, connection_id: u64) -> Option<Self> {
         let connection = clients.find_connection(connection_id)?;
         let client = connection.client? as u32;
         Some(Self { connection_id, client, receives_own_messages: connection.receives_own_messages })
     }
 
     /// Returns `None` unless `name` is the direct address of an open connection.
-    fn from_address(clients: &Clients, name: &[u8]) -> Option<Self> {
+    fn from_address(clients: &ClientTable, name: &[u8]) -> Option<Self> {
         let (connection_id, daemon_name) = parse_direct_name(name)?;
         let is_own_name = clients.find_connection(connection_id)?.get_daemon_name() == daemon_name.as_bytes();
         Self::new(clients, connection_id).filter(|_| is_own_name)
@@ -82,7 +82,7 @@ impl Group {
     fn deliver_view(
         &self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         closed_counts: &MembershipCounts,
         frame: &[u8],
     ) {
@@ -124,7 +124,7 @@ impl Groups {
     }
 
     /// Returns whether the subscription is new.
-    pub(super) fn add_subscription(&mut self, clients: &Clients, connection_id: u64, prefix: &OwnedPrefix) -> bool {
+    pub(super) fn add_subscription(&mut self, clients: &ClientTable, connection_id: u64, prefix: &OwnedPrefix) -> bool {
         let Some(recipient) = Recipient::new(clients, connection_id) else { return false };
         let is_new = self.prefixes_by_connection.entry(connection_id).or_default().insert(prefix.clone());
         self.subscribers.update_value(prefix, |recipients| {
@@ -175,7 +175,7 @@ impl Groups {
     pub(super) fn deliver_message(
         &mut self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         frame: &[u8],
         confirms_request: bool,
     ) -> Result<usize, Malformed> {
@@ -197,7 +197,7 @@ impl Groups {
     #[inline]
     pub(super) fn select_recipients(
         &mut self,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         route: Route,
         selected: &mut SmallVec<[ClientKey; 32]>,
     ) {
@@ -233,7 +233,7 @@ impl Groups {
     pub(super) fn deliver_view(
         &mut self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         frame: &[u8],
     ) -> Result<usize, Malformed> {
         let view = View::decode(split_frame(frame)?.1)?;
@@ -252,7 +252,7 @@ impl Groups {
     fn apply_view(
         &mut self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         view: View,
         frame: &[u8],
     ) -> Result<usize, Malformed> {
@@ -312,7 +312,7 @@ impl Groups {
     pub(super) fn deliver_state_view(
         &mut self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         frame: &mut Vec<u8>,
     ) -> Result<usize, Malformed> {
         let Some((index, views)) = self.state_views.as_mut().and_then(|views| Some((views.pop_group_index()?, views)))

@@ -17,7 +17,7 @@ use ordercast_wire::event::{MESSAGE_FRAME, NoticeReason, VIEW_FRAME};
 use ordercast_wire::frame::{peek_frame, split_frame};
 use smallvec::SmallVec;
 
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::format::datagram::{DeliveryState, Malformed};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
@@ -28,7 +28,7 @@ use crate::format::item::{
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::format::readiness::Readiness;
 use crate::format::record::{RecordType, StopPhase};
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 use crate::format::routing::{Route, iterate_frames};
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
@@ -148,7 +148,7 @@ impl Delivery {
     }
 
     /// Whether the cluster has seen this incarnation consume an item or create a record, and this process has not.
-    pub fn is_behind_watermark(&self, clients: &Clients, watermark: &Watermark) -> bool {
+    pub fn is_behind_watermark(&self, clients: &ClientTable, watermark: &Watermark) -> bool {
         watermark.consumed_position.get() > self.get_consumed_position()
             || !clients.origin.has_created_records(watermark)
     }
@@ -185,7 +185,12 @@ impl Delivery {
     }
 
     /// Handles a bounded prefix of `items`, and returns its size.
-    fn handle_items(&mut self, context: &mut Context, clients: &mut Clients, items: &[u8]) -> Result<usize, ItemError> {
+    fn handle_items(
+        &mut self,
+        context: &mut Context,
+        clients: &mut ClientTable,
+        items: &[u8],
+    ) -> Result<usize, ItemError> {
         let (mut offset, mut work) = (0, 0);
         self.prefetch_recipients(context, items);
         loop {
@@ -219,7 +224,7 @@ impl Delivery {
     pub fn consume_items(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         uplink: &mut Channel,
     ) -> Result<(), ItemError> {
         if self.has_failed {
@@ -305,7 +310,12 @@ impl Delivery {
 
     /// Returns the number of deliveries.
     #[inline]
-    fn handle_item(&mut self, context: &mut Context, clients: &mut Clients, frame: &[u8]) -> Result<usize, ItemError> {
+    fn handle_item(
+        &mut self,
+        context: &mut Context,
+        clients: &mut ClientTable,
+        frame: &[u8],
+    ) -> Result<usize, ItemError> {
         let ItemFrame { item_type, position, body, checksum } =
             ItemFrame::decode(frame).map_err(|Malformed| ItemError::ChecksumMismatch)?;
         let mut reader = Reader(body);
@@ -362,7 +372,7 @@ impl Delivery {
         Ok(0)
     }
 
-    fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut Clients, item: ClusterItem) {
+    fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut ClientTable, item: ClusterItem) {
         match item {
             ClusterItem::Admission(state) => self.presence_position = Some(state.presence_position),
             ClusterItem::InheritedFailureDomain(label) => self.inherited_failure_domain = Some(label),

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Delivery, ItemError, write_verified_message};
 use crate::Output;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::clients::tail::HeldMessage;
 use crate::format::routing::Route;
 use crate::transport::context::Context;
@@ -21,7 +21,7 @@ fn is_election_message(route: Route) -> bool {
 impl Delivery {
     /// Ends the stream of `generation` for good. With `is_lost`, the clients that can have a tail wait for its cut.
     /// Otherwise the generation continues without this daemon.
-    pub fn end_stream(&mut self, context: &mut Context, clients: &mut Clients, generation: u64, is_lost: bool) {
+    pub fn end_stream(&mut self, context: &mut Context, clients: &mut ClientTable, generation: u64, is_lost: bool) {
         let is_intact = !self.has_failed && self.position == self.get_consumed_position();
         let messages = if is_lost { self.list_held_messages(context.output, clients).ok() } else { Some(Vec::new()) };
         match messages.filter(|_| is_intact) {
@@ -33,7 +33,7 @@ impl Delivery {
     fn list_held_messages(
         &mut self,
         output: &dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
     ) -> Result<Vec<HeldMessage>, ItemError> {
         let mut messages = Vec::new();
         for (id, body) in self.safe_payloads.iterate_unreleased_bodies() {

@@ -5,7 +5,7 @@ use ordercast_wire::subscription::SubscriptionEvent;
 
 use super::Delivery;
 use crate::Output;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::clients::subscribers::encode_event;
 use crate::format::connection_record::ConnectionItem;
 
@@ -13,7 +13,7 @@ impl Delivery {
     pub(super) fn handle_connection_item(
         &mut self,
         output: &mut dyn Output,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         connection_id: u64,
         item: ConnectionItem,
     ) {

@@ -13,7 +13,7 @@ use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
 use super::delay_reporter::DelayReporter;
-use super::fair_share::{Demand, compute_fair_share};
+use super::fair_share::{SendBufferUsage, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use super::pending_changes::PendingChanges;
@@ -64,7 +64,7 @@ struct RequestHeader {
     charge: Option<Charge>,
     /// See [`estimate_work`].
     work: u32,
-    /// [`Clients::caller_time`] at the submission.
+    /// [`ClientTable::caller_time`] at the submission.
     submitted_at: Time,
 }
 
@@ -102,7 +102,7 @@ pub(crate) struct Connection {
     name: Box<str>,
     /// Present while it has unordered joins or leaves.
     changes: Option<Box<PendingChanges>>,
-    /// Its elements of [`Clients::withheld_confirmations`].
+    /// Its elements of [`ClientTable::withheld_confirmations`].
     withheld_count: usize,
     has_submitted: bool,
     /// Whether it has requested a join or a subscription.
@@ -189,7 +189,7 @@ struct SharedWindows {
     now: Time,
 }
 
-pub(crate) struct Clients {
+pub(crate) struct ClientTable {
     pub origin: Origin,
     pub buffer_limit: SendBufferLimit,
     /// See [`Node::set_time`](crate::Node::set_time). Only reports depend on it.
@@ -239,7 +239,7 @@ pub(crate) struct Clients {
     sender_count: usize,
 }
 
-impl Clients {
+impl ClientTable {
     pub fn new(first_id: u64, first_origin_seq: u64) -> Self {
         Self {
             origin: Origin::new(first_origin_seq),
@@ -296,8 +296,9 @@ impl Clients {
 
     #[inline]
     pub fn get_fair_share(&self, send_buffer_bytes: usize, waiting_bytes: usize) -> Option<usize> {
-        let demand = Demand { pending_bytes: self.pending_bytes, waiting_bytes, sender_count: self.sender_count };
-        compute_fair_share(&self.buffer_limit, send_buffer_bytes, demand)
+        let usage =
+            SendBufferUsage { pending_bytes: self.pending_bytes, waiting_bytes, sender_count: self.sender_count };
+        compute_fair_share(&self.buffer_limit, send_buffer_bytes, usage)
     }
 
     /// Decides without a lookup, because most items concern other daemons' connections.

@@ -9,7 +9,7 @@ const RESERVE_DIVISOR: usize = 8;
 const MIN_SHARE_BYTES: usize = 2 << 10;
 
 /// What competes for the send buffer.
-pub(super) struct Demand {
+pub(super) struct SendBufferUsage {
     /// The cost of the requests in the buffer.
     pub pending_bytes: usize,
     /// The requests of closed connections that have yet to enter it.
@@ -23,15 +23,15 @@ pub(super) struct Demand {
 pub(super) fn compute_fair_share(
     buffer_limit: &SendBufferLimit,
     capacity_bytes: usize,
-    demand: Demand,
+    usage: SendBufferUsage,
 ) -> Option<usize> {
     // The request that crosses the threshold is likely to be as large as an earlier one, and must not take the reserve.
     let reserve_bytes = (capacity_bytes / RESERVE_DIVISOR + buffer_limit.get_largest_cost()).min(capacity_bytes / 2);
     let threshold_bytes = buffer_limit.get_limit(capacity_bytes).min(capacity_bytes - reserve_bytes);
-    (demand.pending_bytes > threshold_bytes).then(|| {
+    (usage.pending_bytes > threshold_bytes).then(|| {
         // All shares together stay below the threshold, so a request that exceeds a share does not starve.
-        let share_bytes = threshold_bytes / (demand.sender_count + 1);
-        let is_over_limit = demand.pending_bytes + demand.waiting_bytes > capacity_bytes;
+        let share_bytes = threshold_bytes / (usage.sender_count + 1);
+        let is_over_limit = usage.pending_bytes + usage.waiting_bytes > capacity_bytes;
         if is_over_limit || share_bytes < MIN_SHARE_BYTES { 0 } else { share_bytes }
     })
 }
@@ -44,13 +44,13 @@ mod tests {
         buffer_limit: &SendBufferLimit,
         [pending_bytes, waiting_bytes, sender_count]: [usize; 3],
     ) -> Option<usize> {
-        compute_fair_share(buffer_limit, 800_000, Demand { pending_bytes, waiting_bytes, sender_count })
+        compute_fair_share(buffer_limit, 800_000, SendBufferUsage { pending_bytes, waiting_bytes, sender_count })
     }
 
     #[test]
     fn shares_apply_between_the_threshold_and_the_capacity() {
         let demands = [[700_000, 0, 4], [700_001, 0, 4], [800_001, 0, 4], [700_001, 100_000, 4], [700_001, 0, 400]];
-        let shares = demands.map(|demand| compute_share(&SendBufferLimit::default(), demand));
+        let shares = demands.map(|usage| compute_share(&SendBufferLimit::default(), usage));
         assert_eq!(shares, [None, Some(140_000), Some(0), Some(0), Some(0)]);
     }
 

@@ -9,5 +9,5 @@ mod pending_changes;
 mod send_buffer_limit;
 mod work_window;
 
-pub(crate) use clients::Clients;
+pub(crate) use clients::ClientTable;
 pub use clients::{ConnectError, JoinError, ResumptionError};

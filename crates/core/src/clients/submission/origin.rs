@@ -11,7 +11,7 @@ use crate::clients::retained_messages::RetainedMessages;
 use crate::format::datagram::Malformed;
 use crate::format::descriptor::PayloadId;
 use crate::format::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, split_origin_record, write_origin_record};
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 use crate::format::routing::{Route, iterate_frames};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent};
 
 use crate::clients::delivery::Delivery;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::history::{ReplayOutput, ReplayPage, Replays};
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
@@ -99,7 +99,7 @@ impl Subscribers {
         }
     }
 
-    fn poll_progress(&mut self, context: &mut Context, clients: &mut Clients, position: u64) {
+    fn poll_progress(&mut self, context: &mut Context, clients: &mut ClientTable, position: u64) {
         for client in std::mem::take(&mut self.new_clients) {
             self.report_progress(context.output, client, position);
         }
@@ -136,7 +136,7 @@ impl ReplayOutput for Subscribers {
     }
 }
 
-impl Clients {
+impl ClientTable {
     /// Advances the replays, and sends the PROGRESS frames that are due.
     #[inline]
     pub fn poll_subscribers(

@@ -16,7 +16,7 @@ use ordercast_wire::frame::{HEADER_BYTES, peek_frame};
 use ordercast_wire::subscription::{HistoryGap, SUBSCRIPTION_FRAME, Start, SubscriptionEvent, Target};
 
 use super::encode_event;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::format::prefix_table::OwnedPrefix;
 use crate::history::{ReplayPage, Replays};
 use crate::transport::context::Context;
@@ -34,7 +34,7 @@ const MAX_UNREAD_BYTES: usize = 2 << 20;
 const SHORT_MEMORY_UNREAD_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
+enum ReplayPhase {
     New,
     /// The daemon's position can be older than the cursor, until the connection's query has a position.
     QueryingPosition,
@@ -56,7 +56,7 @@ pub(crate) struct Replay {
     prefixes: Vec<OwnedPrefix>,
     /// The connection's id, unless it receives its own messages.
     omitted_sender_id: Option<u64>,
-    phase: Phase,
+    phase: ReplayPhase,
     /// That of the last PROGRESS.
     position: Option<u64>,
     /// The start of the last *pass*, which reads up to the daemon's position at that time, its size so far, and that
@@ -92,7 +92,7 @@ impl Replay {
             groups,
             prefixes,
             omitted_sender_id,
-            phase: Phase::New,
+            phase: ReplayPhase::New,
             position: None,
             pass_started_at: None,
             pass_bytes: usize::MAX,
@@ -105,13 +105,13 @@ impl Replay {
     }
 
     pub(super) fn hold_event(&mut self, output: &mut dyn Output, frame: &[u8]) {
-        if self.phase == Phase::Closed {
+        if self.phase == ReplayPhase::Closed {
             return;
         }
         self.held_events.get_tail().extend_from_slice(frame);
         output.record_held_bytes(self.client, self.held_events.get_size());
         if output.get_receive_space(self.client).is_none() {
-            (self.phase, self.held_events) = (Phase::Closed, ByteQueue::default());
+            (self.phase, self.held_events) = (ReplayPhase::Closed, ByteQueue::default());
         }
     }
 
@@ -152,7 +152,7 @@ impl Replay {
 
     /// Returns the size of the next page.
     pub(super) fn deliver_page(&mut self, output: &mut dyn Output, page: &ReplayPage) -> usize {
-        if self.phase == Phase::Closed {
+        if self.phase == ReplayPhase::Closed {
             return 0;
         }
         let position = page.after;
@@ -179,16 +179,16 @@ impl Replay {
         }
         let page_bytes = self.compute_page_bytes(output);
         self.phase = match page_bytes {
-            _ if page.is_last => Phase::Idle,
-            0 => Phase::Paused,
-            _ => Phase::Reading,
+            _ if page.is_last => ReplayPhase::Idle,
+            0 => ReplayPhase::Paused,
+            _ => ReplayPhase::Reading,
         };
         page_bytes
     }
 
     pub(super) fn report_gap(&mut self, output: &mut dyn Output, reason: HistoryGap) {
-        if self.phase != Phase::Closed {
-            self.phase = Phase::Failed;
+        if self.phase != ReplayPhase::Closed {
+            self.phase = ReplayPhase::Failed;
             output.report_resumption_failure(self.client, ResumptionFailure::History(reason));
             self.deliver_event(output, SubscriptionEvent::HistoryUnavailable(reason));
         }
@@ -197,12 +197,12 @@ impl Replay {
     /// Whether the replay has just completed a small pass, or a short one after which the passes no longer shrink. The rest
     /// is what has been ordered during that pass, which is less if the reader is faster than its groups.
     fn is_nearly_current(&self, now: Time, limit_bytes: usize) -> bool {
-        let Some(started_at) = self.pass_started_at.filter(|_| self.phase == Phase::Idle) else { return false };
+        let Some(started_at) = self.pass_started_at.filter(|_| self.phase == ReplayPhase::Idle) else { return false };
         self.pass_bytes <= limit_bytes / 2
             || (self.pass_bytes >= self.previous_pass_bytes && now - started_at <= SHORT_PASS_DURATION)
     }
 
-    fn poll_join(&mut self, context: &mut Context, clients: &mut Clients, limit_bytes: usize) {
+    fn poll_join(&mut self, context: &mut Context, clients: &mut ClientTable, limit_bytes: usize) {
         let has_advanced = self.last_advance.take_if(|(position, _)| *position != self.position).is_some();
         let (_, advanced_at) = *self.last_advance.get_or_insert((self.position, context.now));
         let timeout = match clients.has_requests_behind_join(self.client) {
@@ -211,7 +211,7 @@ impl Replay {
             true if clients.get_fair_share(context.config.tuning.send_buffer_bytes, 0).is_some() => Duration::ZERO,
             true => BLOCKING_STALL_TIMEOUT,
         };
-        if self.phase == Phase::Failed
+        if self.phase == ReplayPhase::Failed
             || context.now - advanced_at >= timeout
             || self.is_nearly_current(context.now, limit_bytes)
         {
@@ -231,7 +231,7 @@ impl Replay {
     pub(super) fn poll_replay(
         &mut self,
         context: &mut Context,
-        (clients, history): (&mut Clients, &mut Replays),
+        (clients, history): (&mut ClientTable, &mut Replays),
         (generation, live_position): (u64, u64),
     ) -> bool {
         let Some(space) = context.output.get_receive_space(self.client) else {
@@ -241,16 +241,16 @@ impl Replay {
             return false;
         };
         match (self.phase, self.start) {
-            (Phase::New, Start::After(cursor)) if cursor.generation != generation => {
+            (ReplayPhase::New, Start::After(cursor)) if cursor.generation != generation => {
                 self.report_gap(context.output, HistoryGap::OtherGeneration)
             }
-            (Phase::New, _) if self.join_position.is_some() || clients.query_position(self.client) => {
-                self.phase = Phase::QueryingPosition
+            (ReplayPhase::New, _) if self.join_position.is_some() || clients.query_position(self.client) => {
+                self.phase = ReplayPhase::QueryingPosition
             }
-            (Phase::QueryingPosition, _)
+            (ReplayPhase::QueryingPosition, _)
                 if self.join_position.is_some() || !clients.has_submitted_records(self.client) =>
             {
-                self.phase = Phase::Idle;
+                self.phase = ReplayPhase::Idle;
                 if self.get_position() >= Some(self.join_position.unwrap_or(live_position)) {
                     self.report_gap(context.output, HistoryGap::FuturePosition);
                 }
@@ -261,7 +261,7 @@ impl Replay {
             self.poll_join(context, clients, space.limit_bytes);
         }
         if let Some(join_position) = self.join_position
-            && (self.phase == Phase::Failed || self.position == Some(join_position))
+            && (self.phase == ReplayPhase::Failed || self.position == Some(join_position))
         {
             self.release_events(context.output, u64::MAX);
             return false;
@@ -271,17 +271,17 @@ impl Replay {
             self.join_position.or((!self.is_join_submitted || self.position.is_none()).then_some(live_position));
         match (self.phase, end_position) {
             _ if page_bytes == 0 => return true,
-            (Phase::Idle, Some(end_position)) => {
+            (ReplayPhase::Idle, Some(end_position)) => {
                 let prefixes = self.prefixes.iter().map(|prefix| Target::Prefix(prefix.as_prefix()));
                 let targets = Vec::from_iter(self.groups.iter().map(|group| Target::Group(group)).chain(prefixes));
                 self.pass_started_at = Some(context.now);
                 self.previous_pass_bytes = std::mem::take(&mut self.pass_bytes);
                 history.start_replay(self.client, self.get_position(), end_position, &targets, page_bytes);
             }
-            (Phase::Paused, _) => history.resume_replay(self.client, page_bytes),
+            (ReplayPhase::Paused, _) => history.resume_replay(self.client, page_bytes),
             _ => return true,
         }
-        self.phase = Phase::Reading;
+        self.phase = ReplayPhase::Reading;
         true
     }
 }

@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::Streams;
 use crate::sequencer::Sequencer;

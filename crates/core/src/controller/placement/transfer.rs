@@ -15,7 +15,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::checked_frame::write_message;
 use crate::format::datagram::Kind;
-use crate::format::messages::transfer::{MAX_STEP_BYTES, Part};
+use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage};
 use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
 use crate::ring::Ring;
@@ -32,7 +32,7 @@ const MAX_GROUP_BACKLOG_BYTES: usize = 512 << 10;
 /// The small part of the replicated state. A transfer reads the items from the live store, and gets the groups through
 /// [`poll_export`].
 pub(super) struct Snapshot {
-    parts: VecDeque<Part>,
+    parts: VecDeque<TransferMessage>,
     applied_seq: u64,
     position: u64,
     pub byte_count: usize,
@@ -44,10 +44,10 @@ impl Snapshot {
         let stall_times = leader.progress_tracker.list_stall_times(context, sequencer);
         let state = Bytes::from(sequencer.encode_snapshot());
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
-        let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
-        let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
+        let start = TransferMessage::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
+        let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| TransferMessage::StateChunk(state.slice_ref(chunk)));
         let new_voter_times = list_new_voter_times(context);
-        let end = Part::StateEnd { entry_offset, new_voter_times, stall_times };
+        let end = TransferMessage::StateEnd { entry_offset, new_voter_times, stall_times };
         Self {
             parts: [start].into_iter().chain(chunks).chain([end]).collect(),
             applied_seq,
@@ -57,7 +57,7 @@ impl Snapshot {
     }
 }
 
-/// A [`Part::Checkpoint`] that the learner has not consumed.
+/// A [`TransferMessage::Checkpoint`] that the learner has not consumed.
 struct Checkpoint {
     end_offset: u64,
     seq: u64,
@@ -77,7 +77,7 @@ pub(super) struct Transfer {
     /// The offset that it had acknowledged then, and the end of the snapshot's parts in the channel.
     snapshot_offsets: Range<u64>,
     /// What remains of the snapshot before the items.
-    parts: VecDeque<Part>,
+    parts: VecDeque<TransferMessage>,
     /// Whether the learner has been suspended or demoted before.
     has_failed: bool,
     /// The positions of the snapshot's items that are not yet written: after `start`, up to `end`. Those that are
@@ -122,7 +122,8 @@ impl Transfer {
 
     /// The size of the groups that the learner has yet to load.
     fn count_unloaded_bytes(&self) -> usize {
-        let unwritten = self.parts.iter().map(|part| if let Part::Groups(chunk) = part { chunk.len() } else { 0 });
+        let unwritten =
+            self.parts.iter().map(|part| if let TransferMessage::Groups(chunk) = part { chunk.len() } else { 0 });
         unwritten.sum::<usize>() + self.channel.sender.get_unconsumed_bytes()
     }
 
@@ -187,10 +188,10 @@ impl Transfer {
             if let Some(part) = self.parts.pop_front() {
                 write_message(output, &part);
             } else if let Some(items) = leader.store.export_items(leader.sequencer, positions) {
-                write_message(output, &Part::Items(items));
+                write_message(output, &TransferMessage::Items(items));
                 item_part_count += 1;
             } else {
-                write_message(output, &Part::ItemsEnd);
+                write_message(output, &TransferMessage::ItemsEnd);
                 (self.item_positions, self.next_checkpoint_at) = (None, Time(0));
                 return;
             }
@@ -213,7 +214,7 @@ impl Transfer {
             let seq = ring.commit_seq;
             // In an idle ring there is no entry to wait for.
             let is_conclusive = self.item_positions.is_none() && (seq >= self.min_ready_seq || seq >= ring.log.aru);
-            write_message(output, &Part::Checkpoint(seq));
+            write_message(output, &TransferMessage::Checkpoint(seq));
             self.checkpoint =
                 Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, is_conclusive });
             self.next_checkpoint_at = now + context.get_duration(Timeouts::LEARNER_CHECKPOINT_INTERVAL);
@@ -242,7 +243,7 @@ pub(super) fn poll_export(
     let (chunks, is_current) = leader.sequencer.continue_export();
     let snapshot = is_current.then(|| Snapshot::new(context, ring, leader));
     for (has_loaded, transfer) in waiting {
-        transfer.parts.extend(chunks.iter().cloned().map(Part::Groups));
+        transfer.parts.extend(chunks.iter().cloned().map(TransferMessage::Groups));
         snapshot.iter().filter(|_| has_loaded).for_each(|snapshot| transfer.add_snapshot(snapshot));
     }
     context.wake_now();

@@ -10,7 +10,7 @@ use crate::Settings;
 use crate::base::daemon_set::DaemonSet;
 use crate::format::cpu_metrics::CpuMetrics;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
-use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply, RivalMessage};
+use crate::format::messages::admission::{Claim, GenerationReply, JoinRequest, RefusalReply, RivalMessage};
 use crate::format::messages::history::HistoryMessage;
 use crate::format::messages::item_recovery::{ItemChunk, ItemRequest};
 use crate::format::messages::log::{ForwardedRecords, MissingFragments, Shortcut};
@@ -27,7 +27,7 @@ use crate::format::tail::TailVote;
 pub(crate) struct Identity {
     pub name: String,
     pub incarnation: u64,
-    /// See [`Applicant::process_id`].
+    /// See [`JoinRequest::process_id`].
     pub process_id: u64,
     pub address: SocketAddr,
     pub failure_domain: String,
@@ -128,7 +128,7 @@ pub(crate) struct ReattachRequest {
 pub(crate) enum Control {
     /// Asks for a generation. A founding vote also allows the receiver to count the sender when it founds one.
     Probe {
-        applicant: Applicant,
+        join_request: JoinRequest,
         settings: Settings,
         is_founding_vote: bool,
         options: Suffix<ProbeOptions>,
@@ -142,7 +142,7 @@ pub(crate) enum Control {
         silent_hosts: Suffix<Option<DaemonSet>>,
     },
     Refusal(RefusalReply),
-    /// From a ring member to the daemon whose name or address an applicant uses.
+    /// From a ring member to the daemon whose name or address a joining daemon uses.
     Claim(Claim),
     /// That daemon's answer, which proves that it still runs.
     Denial(Claim),
@@ -156,7 +156,7 @@ pub(crate) enum Control {
     Join {
         generation: u64,
         identity: Box<Identity>,
-        applicant: Applicant,
+        join_request: JoinRequest,
         settings: Settings,
     },
     /// Answers a join. Unless it is refused, the admission is under way or waits for a [`Control::Claim`].

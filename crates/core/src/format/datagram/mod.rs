@@ -11,7 +11,7 @@ mod suffix;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 pub(crate) use control::{Control, Identity, ProbeOptions, ReattachRequest, RingMessage, SearchState};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use limit::DatagramLimit;

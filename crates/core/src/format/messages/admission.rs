@@ -14,7 +14,7 @@ use crate::format::witnessed_hosts::WitnessedHosts;
 
 /// What a process states in each probe and join.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Applicant {
+pub(crate) struct JoinRequest {
     pub name: String,
     /// Random, and constant across the incarnations of one process.
     pub process_id: u64,
@@ -64,7 +64,7 @@ pub(crate) struct Claim {
 pub(crate) struct GenerationReply {
     pub incarnation: u64,
     pub position: u64,
-    pub sender: Applicant,
+    pub sender: JoinRequest,
     pub generation: u64,
     /// The time since the host asked for its admission there, without its pauses.
     pub age: Duration,

@@ -15,7 +15,7 @@ pub(crate) const MAX_STEP_BYTES: usize = 256 << 10;
 
 /// In the order of the channel.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Part {
+pub(crate) enum TransferMessage {
     /// A chunk of the sequencer's export.
     Groups(Bytes),
     Start {

@@ -10,7 +10,7 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use crate::Time;
 use crate::format::datagram::Control;
-use crate::format::messages::admission::{Applicant, Claim};
+use crate::format::messages::admission::{Claim, JoinRequest};
 use crate::format::status::RefusalReason;
 use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;
@@ -50,17 +50,17 @@ impl Duplicates {
         })
     }
 
-    /// Decides on the applicant at `address`, and sends the claim if there is a holder.
-    pub fn assess_applicant(
+    /// Decides on the joining daemon at `address`, and sends the claim if there is a holder.
+    pub fn assess_join_request(
         &self,
         context: &mut Context,
         generation: u64,
         sequencer: &Sequencer,
         address: SocketAddr,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
     ) -> Verdict {
-        let Applicant { name, process_id, .. } = applicant;
-        let is_duplicate = applicant.is_duplicate || self.0.contains_key(process_id);
+        let JoinRequest { name, process_id, .. } = join_request;
+        let is_duplicate = join_request.is_duplicate || self.0.contains_key(process_id);
         let listed_address = context.config.hosts.iter().find(|host| host.name == *name).and_then(|host| host.address);
         let name_holder = sequencer.iterate_daemons().find(|(_, daemon)| daemon.identity.name == *name);
         // At another address, the process has either moved or been copied with its memory.
@@ -82,9 +82,10 @@ impl Duplicates {
             if holder_address == address { RefusalReason::DuplicateAddress } else { RefusalReason::DuplicateName };
         let claim = Claim { holder, process_id: *process_id, name: name.clone(), address, reason };
         context.send_control(holder_address, &Control::Claim(claim));
-        let was_replaced = name_holder.is_some() && !is_same_process && applicant.last_generation == Some(generation);
+        let was_replaced =
+            name_holder.is_some() && !is_same_process && join_request.last_generation == Some(generation);
         let has_holder_ended =
-            name_holder.is_some_and(|(_, daemon)| Some(daemon.identity.process_id) == applicant.ended_process_id);
+            name_holder.is_some_and(|(_, daemon)| Some(daemon.identity.process_id) == join_request.ended_process_id);
         match () {
             // The holder has replaced a process that still runs, and the two must not evict each other in turn.
             _ if is_duplicate || was_replaced => Verdict::Refuse(reason),

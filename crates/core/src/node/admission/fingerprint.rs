@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use crate::format::host_list::HostList;
-use crate::format::messages::admission::Applicant;
+use crate::format::messages::admission::JoinRequest;
 use crate::format::messages::host_sample::{
     EntryDigest, HostSample, MAX_SAMPLE_COUNT, compute_entry_digest, compute_short_digest,
 };
@@ -23,11 +23,11 @@ pub(super) struct Fingerprint {
     entries: Vec<EntryDigest>,
     host_count: usize,
     hosts_digest: u64,
-    /// The results for complete lists, by the applicant's `process_id` and `hosts_digest`, each with its expiry.
+    /// The results for complete lists, by the joining daemon's `process_id` and `hosts_digest`, each with its expiry.
     results: BTreeMap<(u64, u64), (Membership, Time)>,
 }
 
-/// Whether an applicant belongs to this daemon's cluster.
+/// Whether a joining daemon belongs to this daemon's cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Membership {
     SameCluster,
@@ -75,15 +75,15 @@ impl Fingerprint {
         }
     }
 
-    /// Returns `None` if the result needs every entry of the applicant's list, which `has_all_hosts` states it to have.
+    /// Returns `None` if the result needs every entry of the joining daemon's list, which `has_all_hosts` states it to have.
     pub fn find_membership(
         &mut self,
         context: &Context,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         has_all_hosts: bool,
     ) -> Option<Membership> {
-        let (sample, key) = (&applicant.hosts, (applicant.process_id, applicant.hosts_digest));
-        let has_same_names = applicant.hosts_digest == self.hosts_digest;
+        let (sample, key) = (&join_request.hosts, (join_request.process_id, join_request.hosts_digest));
+        let has_same_names = join_request.hosts_digest == self.hosts_digest;
         let membership = self.compare_entries(sample);
         let is_sample_equal = has_same_names
             && membership == Membership::SameCluster
@@ -98,7 +98,7 @@ impl Fingerprint {
             || sample.0.len() < MAX_SAMPLE_COUNT
             || is_sample_equal
             // Such a build is refused in any case, and may not know the request.
-            || !applicant.proposal.supported_versions.contains(context.config.settings.protocol_version);
+            || !join_request.proposal.supported_versions.contains(context.config.settings.protocol_version);
         let stored_result = self.results.get(&key).filter(|&&(_, expires_at)| expires_at > context.now);
         is_decisive.then_some(membership).or(stored_result.map(|&(membership, _)| membership))
     }
@@ -120,8 +120,8 @@ mod tests {
     }
 
     #[test]
-    fn cluster_must_list_a_majority_of_the_applicants_hosts() {
-        for (cluster_indexes, applicant_indexes, expected) in [
+    fn cluster_must_list_a_majority_of_the_joining_daemons_hosts() {
+        for (cluster_indexes, requester_indexes, expected) in [
             (0..1, 0..1, true),
             (0..2, 0..3, true),
             (0..40, 0..3, true),
@@ -133,14 +133,14 @@ mod tests {
             (0..5, 4..5, false),
         ] {
             let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0), &[]);
-            let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
+            let sample = HostSample::new(&build_hosts(requester_indexes.clone(), 0));
             let is_same_cluster = fingerprint.compare_entries(&sample) == Membership::SameCluster;
-            assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {applicant_indexes:?}");
+            assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {requester_indexes:?}");
         }
     }
 
     #[test]
-    fn unresolved_names_that_the_cluster_lacks_count_against_the_applicant() {
+    fn unresolved_names_that_the_cluster_lacks_count_against_the_joining_daemon() {
         let fingerprint = Fingerprint::new(&build_hosts(0..5, 0), &[]);
         for (indexes, expected) in [(2..7, Membership::Unknown), (3..8, Membership::OtherCluster)] {
             let mut hosts = build_hosts(indexes, 0);

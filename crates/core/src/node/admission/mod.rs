@@ -1,7 +1,7 @@
 //! The handshake that admits a daemon to a generation, or refuses it. See `journal/cluster-identity.md`.
 //!
 //! Every daemon checks that a probe comes from its own cluster and has its settings. The replica that is asked
-//! for the admission also checks that no other process has the applicant's name or address. It repeats all checks for the join.
+//! for the admission also checks that no other process has the joining daemon's name or address. It repeats all checks for the join.
 
 mod duplicates;
 mod fingerprint;
@@ -22,13 +22,13 @@ use settings_check::{check_settings, report_access_mismatch, report_refusal};
 use crate::format::datagram::{Control, Identity, ProbeOptions, RingMessage, Suffix};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
-use crate::format::messages::admission::{Applicant, Claim, RefusalReply};
+use crate::format::messages::admission::{Claim, JoinRequest, RefusalReply};
 use crate::format::messages::host_sample::HostSample;
 use crate::format::messages::reformation::ReformationMessage;
 use crate::format::status::{Refusal, RefusalReason};
 use crate::format::witnessed_hosts::WitnessedHosts;
 use crate::node::discovery::{send_probe, send_probe_with_options};
-use crate::node::lifecycle::{Lifecycle, Phase};
+use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
 use crate::{Config, Host, Settings};
@@ -39,7 +39,7 @@ const REQUESTED_PROBE_COUNT: usize = 3;
 /// Lasts as long as the process.
 #[derive(Default)]
 pub(crate) struct Admission {
-    pub applicant: Applicant,
+    pub join_request: JoinRequest,
     /// See [`Lifecycle::withdraw_proposal`].
     pub withdrawn_proposal: Option<SettingsProposal>,
     /// See [`Self::request_probes`].
@@ -55,18 +55,18 @@ impl Admission {
     pub fn new(config: &Config, process_id: u64) -> Self {
         let proposal = SettingsProposal::from_config(config);
         let (name, ended_process_id) = (config.name.clone(), config.tuning.ended_process_id);
-        let applicant = Applicant { name, process_id, ended_process_id, proposal, ..Applicant::default() };
-        let mut admission = Self { applicant, ..Self::default() };
+        let join_request = JoinRequest { name, process_id, ended_process_id, proposal, ..JoinRequest::default() };
+        let mut admission = Self { join_request, ..Self::default() };
         admission.set_hosts(&config.hosts, &config.previous_hosts);
         admission
     }
 
     /// Call this after each change of a name or an address in `hosts`.
     pub fn set_hosts(&mut self, hosts: &[Host], previous_hosts: &[Host]) {
-        let (applicant, hosts_digest) = (&mut self.applicant, HostList::new(hosts).digest);
-        applicant.is_list_confirmed &= applicant.hosts_digest == hosts_digest;
-        (applicant.hosts_digest, applicant.hosts) = (hosts_digest, HostSample::new(hosts));
-        applicant.previous_hosts_digest = Some(HostList::new(previous_hosts).digest)
+        let (join_request, hosts_digest) = (&mut self.join_request, HostList::new(hosts).digest);
+        join_request.is_list_confirmed &= join_request.hosts_digest == hosts_digest;
+        (join_request.hosts_digest, join_request.hosts) = (hosts_digest, HostSample::new(hosts));
+        join_request.previous_hosts_digest = Some(HostList::new(previous_hosts).digest)
             .filter(|&digest| !previous_hosts.is_empty() && digest != hosts_digest);
         self.fingerprint = Fingerprint::new(hosts, previous_hosts);
     }
@@ -83,56 +83,56 @@ impl Admission {
     }
 
     #[inline]
-    pub fn poll_output(&mut self, context: &mut Context, phase: &mut Phase) {
+    pub fn poll_output(&mut self, context: &mut Context, phase: &mut NodeState) {
         self.refusals.poll_expiry(context);
         if !self.requested_addresses.is_empty() {
-            send_probe(context, &self.applicant, &std::mem::take(&mut self.requested_addresses), false);
+            send_probe(context, &self.join_request, &std::mem::take(&mut self.requested_addresses), false);
         }
-        if let Phase::Searching(discovery) = phase
+        if let NodeState::Searching(discovery) = phase
             && let Some(&Host { ref name, address: Some(address) }) = discovery.take_marking_host(context)
         {
             let refusal =
                 Refusal { is_received: true, daemon: name.clone(), address, reason: RefusalReason::OtherCluster };
             self.refusals.record_refusal(context, refusal);
         }
-        let Phase::Participating(participant) = phase else { return };
-        let applicant = &mut self.applicant;
-        if participant.is_admitted() && applicant.last_generation != Some(participant.generation) {
-            applicant.last_generation = Some(participant.generation);
+        let NodeState::Participating(participant) = phase else { return };
+        let join_request = &mut self.join_request;
+        if participant.is_admitted() && join_request.last_generation != Some(participant.generation) {
+            join_request.last_generation = Some(participant.generation);
             self.refusals.remove_received();
         }
-        if participant.is_admitted() && std::mem::take(&mut applicant.is_duplicate) {
+        if participant.is_admitted() && std::mem::take(&mut join_request.is_duplicate) {
             self.refusals.remove_received();
         }
         if let Some(quorum) = participant.delivery.quorum.as_ref().filter(|quorum| quorum.has_quorum) {
-            applicant.is_list_confirmed = quorum.hosts_digest == applicant.hosts_digest;
+            join_request.is_list_confirmed = quorum.hosts_digest == join_request.hosts_digest;
         }
-        self.isolation_probe.poll_output(context, participant, applicant);
+        self.isolation_probe.poll_output(context, participant, join_request);
         self.rivals.poll_probes(context, participant);
     }
 
-    /// Returns the verdict on the applicant at `source`, and sends and records any refusal. Returns `None` if this
-    /// daemon cannot tell yet whether the applicant belongs to its cluster.
-    fn check_applicant(
+    /// Returns the verdict on the joining daemon at `source`, and sends and records any refusal. Returns `None` if this
+    /// daemon cannot tell yet whether the joining daemon belongs to its cluster.
+    fn check_join_request(
         &mut self,
         context: &mut Context,
-        phase: &Phase,
+        phase: &NodeState,
         source: SocketAddr,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         settings: &Settings,
         options: ProbeOptions,
     ) -> Option<Verdict> {
-        let has_other_list = applicant.hosts_digest != self.applicant.hosts_digest;
+        let has_other_list = join_request.hosts_digest != self.join_request.hosts_digest;
         let search_state = match phase {
             // A daemon with a confirmed list is only between two generations of a running cluster.
-            Phase::Searching(_) if has_other_list && self.applicant.is_list_confirmed => None,
-            Phase::Searching(discovery) => Some(discovery.get_state()),
+            NodeState::Searching(_) if has_other_list && self.join_request.is_list_confirmed => None,
+            NodeState::Searching(discovery) => Some(discovery.get_state()),
             _ => None,
         };
         // Hosts with another list must not found a cluster beside a running one.
         let needs_veto = search_state.is_none() && has_other_list;
-        let reason = match self.fingerprint.find_membership(context, applicant, options.has_all_hosts) {
-            Some(Membership::SameCluster) => check_settings(context, phase, source, applicant, settings),
+        let reason = match self.fingerprint.find_membership(context, join_request, options.has_all_hosts) {
+            Some(Membership::SameCluster) => check_settings(context, phase, source, join_request, settings),
             Some(Membership::Unknown) if !needs_veto => return None,
             Some(_) => Some(RefusalReason::OtherCluster),
             None => {
@@ -142,13 +142,19 @@ impl Admission {
         };
         let verdict = match (reason, phase) {
             (Some(reason), _) => Verdict::Refuse(reason),
-            (None, Phase::Participating(participant)) => match participant.replica.get_upstream() {
+            (None, NodeState::Participating(participant)) => match participant.replica.get_upstream() {
                 Some(upstream)
                     if participant.replica.is_working(context)
                         && (options.accepts_follower || participant.replica.get_member().is_some()) =>
                 {
                     let sequencer = &upstream.replicated.sequencer;
-                    self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
+                    self.duplicates.assess_join_request(
+                        context,
+                        participant.generation,
+                        sequencer,
+                        source,
+                        join_request,
+                    )
                 }
                 _ => Verdict::Wait,
             },
@@ -156,27 +162,33 @@ impl Admission {
         };
         if let Verdict::Refuse(reason) = verdict {
             let search_state = Suffix(search_state);
-            let reply = RefusalReply { search_state, ..self.build_refusal(context, applicant, reason) };
-            self.send_refusal(context, source, applicant, reply);
+            let reply = RefusalReply { search_state, ..self.build_refusal(context, join_request, reason) };
+            self.send_refusal(context, source, join_request, reply);
         }
         Some(verdict)
     }
 
-    fn build_refusal(&self, context: &Context, applicant: &Applicant, reason: RefusalReason) -> RefusalReply {
+    fn build_refusal(&self, context: &Context, join_request: &JoinRequest, reason: RefusalReason) -> RefusalReply {
         RefusalReply {
-            process_id: applicant.process_id,
+            process_id: join_request.process_id,
             reason,
             name: context.config.name.clone(),
-            hosts_digest: self.applicant.hosts_digest,
+            hosts_digest: self.join_request.hosts_digest,
             settings: context.config.settings.clone(),
             search_state: Suffix(None),
             requires_access_rules: Suffix(false),
         }
     }
 
-    fn send_refusal(&mut self, context: &mut Context, source: SocketAddr, applicant: &Applicant, reply: RefusalReply) {
+    fn send_refusal(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        join_request: &JoinRequest,
+        reply: RefusalReply,
+    ) {
         let refusal =
-            Refusal { is_received: false, daemon: applicant.name.clone(), address: source, reason: reply.reason };
+            Refusal { is_received: false, daemon: join_request.name.clone(), address: source, reason: reply.reason };
         context.send_control(source, &Control::Refusal(reply));
         self.refusals.record_refusal(context, refusal);
     }
@@ -185,13 +197,13 @@ impl Admission {
         &mut self,
         context: &mut Context,
         source: SocketAddr,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
     ) -> Verdict {
         let reason = RefusalReason::OtherSettings;
         let reply =
-            RefusalReply { requires_access_rules: Suffix(true), ..self.build_refusal(context, applicant, reason) };
+            RefusalReply { requires_access_rules: Suffix(true), ..self.build_refusal(context, join_request, reason) };
         report_access_mismatch(context, source, true);
-        self.send_refusal(context, source, applicant, reply);
+        self.send_refusal(context, source, join_request, reply);
         Verdict::Refuse(reason)
     }
 
@@ -232,52 +244,58 @@ impl Lifecycle {
             matches!(&message, Control::Join { identity, .. } if !identity.has_access_rules && requires_access_rules());
         let admission = &mut self.admission;
         match message {
-            Control::Probe { applicant, settings, is_founding_vote, options: Suffix(options) } => {
+            Control::Probe { join_request, settings, is_founding_vote, options: Suffix(options) } => {
                 let verdict =
-                    admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)?;
+                    admission.check_join_request(context, &self.phase, source, &join_request, &settings, options)?;
                 match (verdict, &mut self.phase) {
-                    (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
-                    (_, Phase::Searching(discovery)) => {
+                    (Verdict::Refuse(_), _) | (_, NodeState::Stopped) => {}
+                    (_, NodeState::Searching(discovery)) => {
                         // Only the founder's `previous_hosts` makes a generation need a majority of that list.
-                        let own_digest = admission.applicant.previous_hosts_digest;
+                        let own_digest = admission.join_request.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
-                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote, options);
+                        discovery.handle_probe(context, &self.hosts, source, &join_request, is_founding_vote, options);
                     }
-                    (_, Phase::Participating(participant)) => {
+                    (_, NodeState::Participating(participant)) => {
                         participant.send_referral(context, source, options.accepts_follower)
                     }
                 }
             }
-            Control::Join { generation, identity, applicant, settings } => {
+            Control::Join { generation, identity, join_request, settings } => {
                 let options = ProbeOptions { accepts_follower: true, ..ProbeOptions::default() };
-                let verdict =
-                    match admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)? {
-                        Verdict::Admit if lacks_access_rules => {
-                            admission.refuse_missing_access_rules(context, source, &applicant)
-                        }
-                        verdict => verdict,
-                    };
+                let verdict = match admission.check_join_request(
+                    context,
+                    &self.phase,
+                    source,
+                    &join_request,
+                    &settings,
+                    options,
+                )? {
+                    Verdict::Admit if lacks_access_rules => {
+                        admission.refuse_missing_access_rules(context, source, &join_request)
+                    }
+                    verdict => verdict,
+                };
                 self.answer_join(context, source, generation, *identity, verdict);
             }
             Control::HostListRequest => {
                 let hosts = HostSample::select_entries(&context.config.hosts, usize::MAX);
-                let applicant = Applicant { hosts, ..admission.applicant.clone() };
+                let join_request = JoinRequest { hosts, ..admission.join_request.clone() };
                 let options = ProbeOptions { has_all_hosts: true, ..ProbeOptions::default() };
-                send_probe_with_options(context, applicant, &[source], false, options);
+                send_probe_with_options(context, join_request, &[source], false, options);
             }
-            Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
+            Control::Refusal(reply) if reply.process_id == admission.join_request.process_id => {
                 let RefusalReply { reason, .. } = reply;
                 match reply.requires_access_rules.0 {
                     true => report_access_mismatch(context, source, false),
                     false => report_refusal(context, source, reason, &reply.settings),
                 }
-                if reply.hosts_digest != admission.applicant.hosts_digest {
+                if reply.hosts_digest != admission.join_request.hosts_digest {
                     self.host_change.refuser_digest = Some(reply.hosts_digest);
                 }
-                admission.applicant.is_duplicate |=
+                admission.join_request.is_duplicate |=
                     matches!(reason, RefusalReason::DuplicateName | RefusalReason::DuplicateAddress);
-                if let Phase::Searching(discovery) = &mut self.phase {
+                if let NodeState::Searching(discovery) = &mut self.phase {
                     discovery.handle_refusal(context, &self.hosts, source, &reply);
                 }
                 let refusal = Refusal { is_received: true, daemon: reply.name, address: source, reason };
@@ -292,7 +310,7 @@ impl Lifecycle {
             }
             Control::Rival(message) => admission.handle_rival_message(context, &mut self.phase, source, message),
             Control::Claim(claim) => {
-                if let Phase::Participating(participant) = &self.phase
+                if let NodeState::Participating(participant) = &self.phase
                     && participant.identity.incarnation == claim.holder
                 {
                     admission.deny_claim(context, participant, source, claim);
@@ -302,7 +320,7 @@ impl Lifecycle {
             // promoted, and wins no pre-vote.
             Control::Denial(claim) => {
                 admission.record_denial(context, &claim);
-                if let Phase::Participating(participant) = &mut self.phase
+                if let NodeState::Participating(participant) = &mut self.phase
                     && let Some(member) = participant.replica.get_member_mut()
                     && claim.reason == RefusalReason::DuplicateAddress
                 {
@@ -326,14 +344,14 @@ impl Lifecycle {
     ) {
         let incarnation = identity.incarnation;
         let replica = match &mut self.phase {
-            Phase::Participating(participant) if participant.generation == generation => {
+            NodeState::Participating(participant) if participant.generation == generation => {
                 Some(&mut participant.replica).filter(|replica| replica.get_upstream().is_some())
             }
             _ => None,
         };
         let is_refused = match (replica, verdict) {
             (Some(replica), Verdict::Admit) => !replica.handle_join(context, identity),
-            // A reply would keep the applicant from other contacts, and from the founding of the next generation.
+            // A reply would keep the joining daemon from other contacts, and from the founding of the next generation.
             (Some(replica), Verdict::Wait) if !replica.is_working(context) => return,
             (Some(_), Verdict::Wait) => false,
             _ => true,
@@ -355,9 +373,9 @@ mod tests {
         let mut environment = Environment::default();
         let build_host = |(index, name): (usize, &str)| Host { name: name.into(), address: Some(get_address(index)) };
         environment.config.hosts = ["daemon", "second", "third"].into_iter().enumerate().map(build_host).collect();
-        let (hosts, applicant) =
-            (HostList::new(&environment.config.hosts), Admission::new(&environment.config, 0).applicant);
-        let voter = Applicant { name: "second".into(), ..applicant.clone() };
+        let (hosts, join_request) =
+            (HostList::new(&environment.config.hosts), Admission::new(&environment.config, 0).join_request);
+        let voter = JoinRequest { name: "second".into(), ..join_request.clone() };
         let reply = RefusalReply {
             process_id: 0,
             reason: RefusalReason::UnsupportedVersion,
@@ -380,7 +398,7 @@ mod tests {
                 ProbeOptions { has_surveyed: true, ..ProbeOptions::default() },
             );
             discovery.handle_refusal(context, &hosts, get_address(2), &reply);
-            discovery.poll_founding(context, &hosts, &applicant, false)
+            discovery.poll_founding(context, &hosts, &join_request, false)
         })
     }
 

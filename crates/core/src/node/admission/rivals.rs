@@ -23,7 +23,7 @@ use crate::format::messages::admission::{Rank, RivalMessage};
 use crate::format::messages::host_sample::HostSample;
 use crate::format::timeouts::Timeouts;
 use crate::node::discovery::send_probe;
-use crate::node::lifecycle::Phase;
+use crate::node::lifecycle::NodeState;
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
 
@@ -83,19 +83,19 @@ impl Admission {
         if let Some(Successor { leader, .. }) = *successor
             && context.check_interval(admission_request_at, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
         {
-            send_probe(context, &self.applicant, &[leader], false);
+            send_probe(context, &self.join_request, &[leader], false);
         }
         successor.is_some()
     }
 
     /// Returns `None` in a generation without a quorum, which ends by its own timeout.
-    fn find_rank(&self, context: &Context, phase: &Phase) -> Option<Rank> {
+    fn find_rank(&self, context: &Context, phase: &NodeState) -> Option<Rank> {
         match phase {
-            Phase::Participating(participant) => find_generation_rank(participant),
+            NodeState::Participating(participant) => find_generation_rank(participant),
             // No generation with the same list supersedes it, because it cannot found a second one beside that.
-            Phase::Searching(_) if self.rivals.successor.is_some() => Some(Rank {
+            NodeState::Searching(_) if self.rivals.successor.is_some() => Some(Rank {
                 host_count: context.config.hosts.len(),
-                hosts_digest: self.applicant.hosts_digest,
+                hosts_digest: self.join_request.hosts_digest,
                 generation: u64::MAX,
             }),
             _ => None,
@@ -105,7 +105,7 @@ impl Admission {
     pub(super) fn handle_rival_message(
         &mut self,
         context: &mut Context,
-        phase: &mut Phase,
+        phase: &mut NodeState,
         source: SocketAddr,
         message: RivalMessage,
     ) {
@@ -115,7 +115,7 @@ impl Admission {
                 let hosts = HostSample::select_entries(&context.config.hosts, usize::MAX);
                 context.send_control(source, &Control::Rival(RivalMessage::Reply(own_rank, hosts)));
             }
-            (RivalMessage::Reply(rank, hosts), Phase::Participating(_)) => {
+            (RivalMessage::Reply(rank, hosts), NodeState::Participating(_)) => {
                 let is_rival = rank < own_rank && rank.generation != own_rank.generation;
                 if is_rival && self.fingerprint.compare_entries(&hosts) == Membership::SameCluster {
                     context.send_control(source, &Control::Rival(RivalMessage::Supersede(rank)));
@@ -124,11 +124,11 @@ impl Admission {
             (RivalMessage::Supersede(rank), phase) if rank == own_rank => {
                 let expires_at = context.now + SUPERSEDED_DURATION;
                 self.rivals.successor = Some(Successor { leader: source, expires_at });
-                if let Phase::Participating(participant) = phase {
+                if let NodeState::Participating(participant) = phase {
                     request_generation_end(context, participant);
                 }
             }
-            (RivalMessage::EndGeneration(generation), Phase::Participating(participant)) => {
+            (RivalMessage::EndGeneration(generation), NodeState::Participating(participant)) => {
                 let upstream = participant.replica.get_upstream_mut().filter(|_| generation == own_rank.generation);
                 upstream.into_iter().for_each(|upstream| upstream.request_generation_end());
             }

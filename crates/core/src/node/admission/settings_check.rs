@@ -1,32 +1,32 @@
-//! Compares the settings of an applicant with those of the daemon that it asks, and reports a difference on both sides.
+//! Compares the settings of a joining daemon with those of the daemon that it asks, and reports a difference on both sides.
 
 use std::net::SocketAddr;
 
-use crate::format::messages::admission::Applicant;
+use crate::format::messages::admission::JoinRequest;
 use crate::format::status::{Event, RefusalReason};
-use crate::node::lifecycle::Phase;
+use crate::node::lifecycle::NodeState;
 use crate::transport::context::Context;
 use crate::{Settings, VersionRange};
 
-/// Returns why the applicant at `peer` is refused, and reports the field with both values.
+/// Returns why the joining daemon at `peer` is refused, and reports the field with both values.
 ///
 /// A generation is founded only by daemons with equal settings. Afterwards it admits those with other dynamic settings
 /// too, as far as that is safe, so that a daemon can restart during a change.
 pub(super) fn check_settings(
     context: &mut Context,
-    phase: &Phase,
+    phase: &NodeState,
     peer: SocketAddr,
-    applicant: &Applicant,
+    join_request: &JoinRequest,
     peer_settings: &Settings,
 ) -> Option<RefusalReason> {
     let local_settings = context.config.settings.get_dynamic_settings();
     let (conflict, must_be_equal) = match phase {
         // It has yet to learn the generation's settings.
-        Phase::Participating(participant) if participant.delivery.quorum.is_none() => (None, false),
-        _ => (applicant.proposal.find_conflict(local_settings), matches!(phase, Phase::Searching(_))),
+        NodeState::Participating(participant) if participant.delivery.quorum.is_none() => (None, false),
+        _ => (join_request.proposal.find_conflict(local_settings), matches!(phase, NodeState::Searching(_))),
     };
     if conflict == Some(RefusalReason::UnsupportedVersion) {
-        let peer_value = describe_versions(applicant.proposal.supported_versions);
+        let peer_value = describe_versions(join_request.proposal.supported_versions);
         report_field(context, peer, "protocol_version", local_settings.protocol_version.to_string(), peer_value);
         return conflict;
     }

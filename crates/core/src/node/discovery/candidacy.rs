@@ -8,7 +8,7 @@ use super::{Discovery, get_probe_interval, is_recent, send_probe};
 use crate::Time;
 use crate::format::datagram::Control;
 use crate::format::host_list::HostList;
-use crate::format::messages::admission::Applicant;
+use crate::format::messages::admission::JoinRequest;
 use crate::transport::context::Context;
 
 /// Rounds without a founder before a daemon may count the hosts.
@@ -51,7 +51,7 @@ impl Discovery {
         &mut self,
         context: &mut Context,
         hosts: &HostList,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         own_index: usize,
     ) {
         let candidate = self.candidacy.get_candidate(context);
@@ -88,6 +88,6 @@ impl Discovery {
                 .is_none_or(|time| context.now - time > DECISION_ROUND / 2 * get_probe_interval(context))
         };
         let addresses = Vec::from_iter(other_indexes.filter(is_due).filter_map(|index| config.hosts[index].address));
-        send_probe(context, applicant, &addresses, false);
+        send_probe(context, join_request, &addresses, false);
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{Control, ProbeOptions, SearchState, Suffix, compute_digest};
 use crate::format::host_list::HostList;
-use crate::format::messages::admission::{Applicant, RefusalReply};
+use crate::format::messages::admission::{JoinRequest, RefusalReply};
 use crate::format::status::{Event, RefusalReason};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
@@ -42,17 +42,17 @@ const YIELDING_SURVEY_ROUND_COUNT: u32 = 80;
 const MAX_PATH_CHECK_ROUND_COUNT: u32 = 160;
 const MAX_CANDIDATE_PATH_CHECK_ROUND_COUNT: u32 = 40;
 
-/// Names a daemon that has a quorum. See [`Node::get_quorum_mark`](crate::Node::get_quorum_mark).
-pub type QuorumMark = [u8; 4];
+/// Names a daemon that has a quorum. See [`Node::get_active_cluster_digest`](crate::Node::get_active_cluster_digest).
+pub type ActiveClusterDigest = [u8; 4];
 
-pub(crate) fn compute_quorum_mark(name: &str) -> QuorumMark {
+pub(crate) fn compute_active_cluster_digest(name: &str) -> ActiveClusterDigest {
     (compute_digest(name.bytes()) as u32).to_le_bytes()
 }
 
 #[derive(Clone, Copy)]
 struct FoundingVote {
     received_at: Time,
-    /// See [`Applicant::is_list_confirmed`].
+    /// See [`JoinRequest::is_list_confirmed`].
     is_list_confirmed: bool,
     /// See [`ProbeOptions`] for both.
     has_veto: bool,
@@ -70,7 +70,7 @@ pub(crate) struct Discovery {
     previous_founding_votes: BTreeMap<usize, Time>,
     /// When each host last answered as a daemon of a running cluster with another list or key.
     vetoes: BTreeMap<usize, Time>,
-    /// The sender of the last [`QuorumMark`], until [`Self::take_marking_host`] is called.
+    /// The sender of the last [`ActiveClusterDigest`], until [`Self::take_marking_host`] is called.
     marking_index: Option<usize>,
     /// When a host last answered that it is searching with another list, and with one that has precedence.
     contested_at: Option<Time>,
@@ -109,22 +109,22 @@ fn list_addresses(context: &Context, indexes: impl Iterator<Item = Slot>) -> Vec
 
 pub(crate) fn send_probe(
     context: &mut Context,
-    applicant: &Applicant,
+    join_request: &JoinRequest,
     destinations: &[SocketAddr],
     is_founding_vote: bool,
 ) {
-    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, ProbeOptions::default());
+    send_probe_with_options(context, join_request.clone(), destinations, is_founding_vote, ProbeOptions::default());
 }
 
 pub(crate) fn send_probe_with_options(
     context: &mut Context,
-    applicant: Applicant,
+    join_request: JoinRequest,
     destinations: &[SocketAddr],
     is_founding_vote: bool,
     options: ProbeOptions,
 ) {
     let (settings, options) = (context.config.settings.clone(), Suffix(options));
-    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_founding_vote, options });
+    context.broadcast_control(destinations, &Control::Probe { join_request, settings, is_founding_vote, options });
 }
 
 /// Returns the index of the host that has both `name` and `address`. A daemon with another name has only reused that.
@@ -183,20 +183,20 @@ impl Discovery {
         context: &mut Context,
         hosts: &HostList,
         source: SocketAddr,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         is_founding_vote: bool,
         ProbeOptions { has_veto, has_surveyed, .. }: ProbeOptions,
     ) {
-        let is_valid_vote = is_founding_vote && applicant.hosts_digest == hosts.digest;
-        if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_vote) {
-            let (received_at, is_list_confirmed) = (context.now, applicant.is_list_confirmed);
+        let is_valid_vote = is_founding_vote && join_request.hosts_digest == hosts.digest;
+        if let Some(index) = find_host(context, &join_request.name).filter(|_| is_valid_vote) {
+            let (received_at, is_list_confirmed) = (context.now, join_request.is_list_confirmed);
             self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_veto, has_surveyed });
         }
         let previous_index = context
             .config
             .previous_hosts
             .iter()
-            .position(|host| is_previous_host(context, host, &applicant.name, source));
+            .position(|host| is_previous_host(context, host, &join_request.name, source));
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
@@ -267,18 +267,18 @@ impl Discovery {
         }
     }
 
-    pub fn handle_redirect(&mut self, context: &mut Context, applicant: &Applicant, member: SocketAddr) {
+    pub fn handle_redirect(&mut self, context: &mut Context, join_request: &JoinRequest, member: SocketAddr) {
         if !is_recent(context, self.redirected_at.replace(context.now)) {
             self.first_redirected_at = context.now;
         }
-        self.probe_hosts(context, applicant, &[member]);
+        self.probe_hosts(context, join_request, &[member]);
     }
 
-    fn probe_hosts(&self, context: &mut Context, applicant: &Applicant, destinations: &[SocketAddr]) {
+    fn probe_hosts(&self, context: &mut Context, join_request: &JoinRequest, destinations: &[SocketAddr]) {
         let accepts_follower =
             is_recent(context, self.redirected_at) && !is_recent(context, Some(self.first_redirected_at));
         let options = ProbeOptions { accepts_follower, ..ProbeOptions::default() };
-        send_probe_with_options(context, applicant.clone(), destinations, false, options);
+        send_probe_with_options(context, join_request.clone(), destinations, false, options);
     }
 
     pub fn handle_refusal(&mut self, context: &Context, hosts: &HostList, source: SocketAddr, reply: &RefusalReply) {
@@ -297,8 +297,8 @@ impl Discovery {
         }
     }
 
-    pub fn handle_quorum_mark(&mut self, hosts: &[Host], source: SocketAddr, mark: QuorumMark) {
-        let is_sender = |host: &Host| host.address == Some(source) && compute_quorum_mark(&host.name) == mark;
+    pub fn handle_active_cluster_digest(&mut self, hosts: &[Host], source: SocketAddr, mark: ActiveClusterDigest) {
+        let is_sender = |host: &Host| host.address == Some(source) && compute_active_cluster_digest(&host.name) == mark;
         self.marking_index = hosts.iter().position(is_sender);
         // The next round is less than one interval away.
         self.vetoes.extend(self.marking_index.map(|index| (index, self.probe_at)));
@@ -317,16 +317,22 @@ impl Discovery {
 
     /// Whether the daemons with a confirmed list are a majority. No veto affects those: a change of that list needs a
     /// majority of it, so one of them would have loaded another.
-    fn has_confirmed_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant) -> bool {
+    fn has_confirmed_majority(&self, context: &Context, hosts: &HostList, join_request: &JoinRequest) -> bool {
         hosts.is_majority(
-            self.count_votes(context, |vote| vote.is_list_confirmed) + usize::from(applicant.is_list_confirmed),
+            self.count_votes(context, |vote| vote.is_list_confirmed) + usize::from(join_request.is_list_confirmed),
         )
     }
 
     /// Whether those, or else this daemon and its founding votes without a veto, are a majority.
-    fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant, needs_survey: bool) -> bool {
+    fn has_majority(
+        &self,
+        context: &Context,
+        hosts: &HostList,
+        join_request: &JoinRequest,
+        needs_survey: bool,
+    ) -> bool {
         let vote_count = self.count_votes(context, |vote| !vote.has_veto && (vote.has_surveyed || !needs_survey));
-        self.has_confirmed_majority(context, hosts, applicant)
+        self.has_confirmed_majority(context, hosts, join_request)
             || (self.vetoes.is_empty() && hosts.is_majority(vote_count + 1))
     }
 
@@ -374,7 +380,7 @@ impl Discovery {
     }
 
     /// Probes the silent hosts. Returns whether none is left, or none has answered this daemon and a majority of voters.
-    fn survey_hosts(&mut self, context: &mut Context, hosts: &HostList, applicant: &Applicant) -> bool {
+    fn survey_hosts(&mut self, context: &mut Context, hosts: &HostList, join_request: &JoinRequest) -> bool {
         let silent_hosts = self.list_silent_hosts(context);
         let round_count = match () {
             _ if is_recent(context, self.yielded_at) => YIELDING_SURVEY_ROUND_COUNT,
@@ -382,13 +388,13 @@ impl Discovery {
             _ => SURVEY_ROUND_COUNT,
         };
         if silent_hosts.is_empty()
-            || (self.survey_round_count >= round_count && self.has_majority(context, hosts, applicant, true))
+            || (self.survey_round_count >= round_count && self.has_majority(context, hosts, join_request, true))
         {
             return true;
         }
-        send_probe(context, applicant, &list_addresses(context, silent_hosts.iterate_slots()), false);
+        send_probe(context, join_request, &list_addresses(context, silent_hosts.iterate_slots()), false);
         // Until the first round is answered, up to half of the hosts are silent only because no probe has reached them.
-        if self.survey_round_count > 0 && !self.has_confirmed_majority(context, hosts, applicant) {
+        if self.survey_round_count > 0 && !self.has_confirmed_majority(context, hosts, join_request) {
             *self.silent_hosts = silent_hosts;
         }
         self.survey_round_count = self.survey_round_count.saturating_add(1);
@@ -396,12 +402,12 @@ impl Discovery {
     }
 
     /// Sends the probes that are due. Returns whether this daemon is to found a generation. With `awaits_silent_hosts`, its
-    /// survey does not end while a host is silent. See [`Presence::founding_delay`](crate::Presence::founding_delay).
+    /// survey does not end while a host is silent. See [`GenerationRecord::founding_delay`](crate::GenerationRecord::founding_delay).
     pub fn poll_founding(
         &mut self,
         context: &mut Context,
         hosts: &HostList,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         awaits_silent_hosts: bool,
     ) -> bool {
         let interval = context.get_duration(Timeouts::DISCOVERY_INTERVAL);
@@ -413,7 +419,7 @@ impl Discovery {
         let own_index = find_host(context, &config.name);
         match own_index {
             Some(own_index) if !is_recent(context, self.redirected_at) => {
-                self.poll_candidacy(context, hosts, applicant, own_index)
+                self.poll_candidacy(context, hosts, join_request, own_index)
             }
             _ => self.candidacy.record_founder(),
         }
@@ -423,12 +429,12 @@ impl Discovery {
         let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
         if !is_founder
             || context.has_inherited_lease()
-            || !self.has_majority(context, hosts, applicant, false)
+            || !self.has_majority(context, hosts, join_request, false)
             || !self.has_previous_majority(context)
         {
             (self.survey_round_count, self.path_check, *self.silent_hosts) = (0, None, DaemonSet::default());
         } else if self.check_paths(context, requester.is_some())
-            && self.survey_hosts(context, hosts, applicant)
+            && self.survey_hosts(context, hosts, join_request)
             && (!awaits_silent_hosts || self.list_silent_hosts(context).is_empty())
         {
             return true;
@@ -449,17 +455,17 @@ impl Discovery {
             .chain(context.random.choice(&config.previous_hosts).filter(|host| host.name != config.name))
             .filter_map(|host| host.address)
             .collect();
-        self.probe_hosts(context, applicant, &others);
+        self.probe_hosts(context, join_request, &others);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
             self.probe_at = context.now + get_probe_interval(context);
             let options = ProbeOptions {
-                previous_hosts_digest: applicant.previous_hosts_digest,
+                previous_hosts_digest: join_request.previous_hosts_digest,
                 has_veto: !self.vetoes.is_empty(),
-                has_surveyed: self.poll_voter_survey(context, applicant, candidate) && !awaits_silent_hosts,
+                has_surveyed: self.poll_voter_survey(context, join_request, candidate) && !awaits_silent_hosts,
                 ..ProbeOptions::default()
             };
             let destinations = config.hosts[candidate].address.as_slice();
-            send_probe_with_options(context, applicant.clone(), destinations, true, options);
+            send_probe_with_options(context, join_request.clone(), destinations, true, options);
         }
         false
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, list_addresses, send_probe};
 use crate::base::daemon_set::DaemonSet;
-use crate::format::messages::admission::Applicant;
+use crate::format::messages::admission::JoinRequest;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
@@ -41,7 +41,7 @@ impl Discovery {
     pub(super) fn poll_voter_survey(
         &mut self,
         context: &mut Context,
-        applicant: &Applicant,
+        join_request: &JoinRequest,
         founder_index: usize,
     ) -> bool {
         if self.voter_survey.founder_index.replace(founder_index) != Some(founder_index) {
@@ -57,7 +57,7 @@ impl Discovery {
             return true;
         }
         self.voter_survey.probed_duration += get_probe_interval(context);
-        send_probe(context, applicant, &addresses, false);
+        send_probe(context, join_request, &addresses, false);
         false
     }
 }

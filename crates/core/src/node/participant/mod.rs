@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::clients::delivery::{Delivery, ItemError};
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::clients::uplink_meter::UplinkMeter;
 use crate::controller::failure_detector::RecordStallDetector;
 use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed, ReattachRequest};
 use crate::format::host_list::HostList;
-use crate::format::messages::admission::{Applicant, GenerationReply};
+use crate::format::messages::admission::{GenerationReply, JoinRequest};
 use crate::format::messages::probes::CheckMessage;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
@@ -42,7 +42,7 @@ const MAX_OTHER_GENERATION_COUNT: usize = 64;
 pub(crate) struct Participant {
     pub generation: u64,
     pub identity: Identity,
-    applicant: Applicant,
+    join_request: JoinRequest,
     pub replica: Replica,
     pub delivery: Delivery,
     pub history: History,
@@ -82,8 +82,8 @@ impl Participant {
     /// Creates an incarnation that asks `contact` for admission to `generation`.
     pub fn new(
         context: &mut Context,
-        applicant: &Applicant,
-        clients: &Clients,
+        join_request: &JoinRequest,
+        clients: &ClientTable,
         contact: SocketAddr,
         generation: u64,
         offer_position: u64,
@@ -92,11 +92,11 @@ impl Participant {
         let identity = Identity {
             name: config.name.clone(),
             incarnation: context.random.u64(..),
-            process_id: applicant.process_id,
+            process_id: join_request.process_id,
             address: config.address,
             failure_domain: config.failure_domain.clone(),
             has_own_entry: config.has_own_entry(),
-            hosts_digest: applicant.hosts_digest,
+            hosts_digest: join_request.hosts_digest,
             first_origin_seq: clients.origin.first_seq,
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
@@ -109,7 +109,7 @@ impl Participant {
             max_lease: config.tuning.max_lease,
             tail_vote: Box::new(clients.tail.get_vote().clone()),
             presence_position: u64::MAX,
-            proposal: applicant.proposal,
+            proposal: join_request.proposal,
             datagram_limit: context.path_monitor.get_own_limit(),
         };
         Self {
@@ -117,8 +117,8 @@ impl Participant {
             replica: Replica::new(identity.incarnation),
             history: History::new(context.now, generation, identity.incarnation),
             identity,
-            applicant: applicant.clone(),
-            delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),
+            join_request: join_request.clone(),
+            delivery: Delivery::new(HostList::new(&config.hosts), join_request.proposal),
             item_recovery: ItemRecovery::default(),
             record_stall: RecordStallDetector::default(),
             uplink: None,
@@ -141,9 +141,14 @@ impl Participant {
         }
     }
 
-    pub fn found_generation(context: &mut Context, hosts: &HostList, applicant: &Applicant, clients: &Clients) -> Self {
+    pub fn found_generation(
+        context: &mut Context,
+        hosts: &HostList,
+        join_request: &JoinRequest,
+        clients: &ClientTable,
+    ) -> Self {
         let (address, generation) = (context.config.address, context.random.u64(..));
-        let mut participant = Self::new(context, applicant, clients, address, generation, 0);
+        let mut participant = Self::new(context, join_request, clients, address, generation, 0);
         participant.replica.found_generation(context, generation, participant.identity.clone(), hosts.clone());
         participant
     }
@@ -212,7 +217,7 @@ impl Participant {
     fn follow_attachment(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         upstream: SocketAddr,
         number: u64,
         is_local: bool,
@@ -238,7 +243,7 @@ impl Participant {
     pub fn handle_stream_datagram(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         source: SocketAddr,
         header: &ChannelHeader,
         body: &[u8],
@@ -366,7 +371,7 @@ impl Participant {
                 let reply = GenerationReply {
                     incarnation,
                     position,
-                    sender: self.applicant.clone(),
+                    sender: self.join_request.clone(),
                     generation: self.generation,
                     age: context.now - self.started_at,
                     max_age: context.get_lease_time() - self.replacement_survey.lease_started_at,
@@ -460,7 +465,7 @@ impl Participant {
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
-        send_probe(context, &self.applicant, &[address], false);
+        send_probe(context, &self.join_request, &[address], false);
     }
 
     /// Answers a searching daemon, if this one is in contact with a working ring.
@@ -479,7 +484,7 @@ impl Participant {
         }
     }
 
-    pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), ItemError> {
+    pub fn poll_output(&mut self, context: &mut Context, clients: &mut ClientTable) -> Result<(), ItemError> {
         if self.is_rolled_back() {
             // The lost past may have submitted the clients' requests, so the next incarnation must not.
             self.delivery.has_seen_quorum = true;
@@ -553,7 +558,7 @@ impl Participant {
         Ok(())
     }
 
-    fn submit_records(&mut self, context: &mut Context, clients: &mut Clients) {
+    fn submit_records(&mut self, context: &mut Context, clients: &mut ClientTable) {
         if let Some(uplink) =
             self.uplink.as_mut().filter(|_| self.delivery.has_quorum() && self.delivery.has_seen_quorum)
         {
@@ -563,7 +568,7 @@ impl Participant {
     }
 
     /// A replica is its own upstream, through the same channel as a leaf's but without datagrams.
-    fn exchange_locally(&mut self, context: &mut Context, clients: &mut Clients) {
+    fn exchange_locally(&mut self, context: &mut Context, clients: &mut ClientTable) {
         let is_working = self.replica.is_working(context);
         let Some(upstream) = self.replica.get_upstream_mut() else { return };
         let Some(number) = upstream.get_local_channel().map(|channel| channel.number) else { return };
@@ -602,9 +607,9 @@ impl Participant {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;
                 if !self.is_removed {
-                    let (identity, applicant) = (Box::new(self.identity.clone()), self.applicant.clone());
+                    let (identity, join_request) = (Box::new(self.identity.clone()), self.join_request.clone());
                     let settings = context.config.settings.clone();
-                    context.send_control(self.contact, &Control::Join { generation, identity, applicant, settings });
+                    context.send_control(self.contact, &Control::Join { generation, identity, join_request, settings });
                 }
                 if self.is_contact_silent(context) {
                     let hosts = context.random.choose_multiple(&context.config.hosts, CONTACT_CANDIDATE_COUNT);

@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 
 use super::Participant;
-use crate::clients::submission::Clients;
+use crate::clients::submission::ClientTable;
 use crate::format::datagram::Control;
 use crate::format::messages::origin::{Chunk, NeededPage, OriginMessage};
 use crate::format::record::ControlRecord;
@@ -18,7 +18,7 @@ impl Participant {
     pub fn handle_origin_message(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         source: SocketAddr,
         message: OriginMessage,
     ) {
@@ -30,7 +30,7 @@ impl Participant {
     fn answer_origin_message(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         message: OriginMessage,
     ) -> Option<OriginMessage> {
         let own_incarnation = self.identity.incarnation;
@@ -71,7 +71,7 @@ impl Participant {
     fn send_origin_message(
         &mut self,
         context: &mut Context,
-        clients: &mut Clients,
+        clients: &mut ClientTable,
         destination: SocketAddr,
         message: OriginMessage,
     ) {
@@ -83,7 +83,7 @@ impl Participant {
     }
 
     /// Sends the requests that are due, as an origin and as a replica.
-    pub fn poll_origin_requests(&mut self, context: &mut Context, clients: &mut Clients) {
+    pub fn poll_origin_requests(&mut self, context: &mut Context, clients: &mut ClientTable) {
         let upstream = self.get_upstream_address().unwrap_or(self.identity.address);
         if let Some(query) = clients.origin.retained.poll_query(context, self.identity.incarnation) {
             self.send_origin_message(context, clients, upstream, query);

@@ -31,7 +31,7 @@ pub(super) enum Peer {
     Origin,
 }
 
-struct Awaited {
+struct PendingFetch {
     payload: PayloadRef,
     is_duty: bool,
     /// The position of its item, while it waits for a push.
@@ -47,7 +47,7 @@ struct Awaited {
 #[derive(Default)]
 pub(super) struct Fetcher {
     /// Each has an item, so the item store bounds this table. Each is in one of the three lists below.
-    awaited: HashMap<PayloadId, Awaited>,
+    awaited: HashMap<PayloadId, PendingFetch>,
     /// With the times at which they become `ready`.
     delayed: BinaryHeap<Reverse<(Time, PayloadId)>>,
     ready: VecDeque<PayloadId>,
@@ -76,7 +76,7 @@ impl Fetcher {
     /// Returns whether `payload` was not yet awaited.
     fn insert_payload(&mut self, payload: &PayloadRef, is_duty: bool, push_position: Option<u64>) -> bool {
         let previous_count = self.awaited.len();
-        let create_awaited = || Awaited {
+        let create_awaited = || PendingFetch {
             payload: payload.clone(),
             is_duty,
             push_position,
@@ -121,7 +121,7 @@ impl Fetcher {
 
     /// Ends the fetches that only a stream needed, and that wait for their turn. A stream repeats its requests.
     pub fn cancel_stream_fetches(&mut self) {
-        let is_cancelled = |awaited: &Awaited| !awaited.is_duty && awaited.request.is_none();
+        let is_cancelled = |awaited: &PendingFetch| !awaited.is_duty && awaited.request.is_none();
         self.ready.retain(|id| !(self.awaited.get(id).is_some_and(is_cancelled) && self.awaited.remove(id).is_some()));
     }
 
@@ -133,7 +133,7 @@ impl Fetcher {
 
     /// Ends the request for `id` that `peer` has not fulfilled. `is_absent` is whether it has stated that it has no copy.
     pub fn handle_refusal(&mut self, context: &mut Context, peer: Peer, id: PayloadId, is_absent: bool) {
-        if let Some(Awaited { payload, search: Some(search), request, .. }) = self.awaited.get_mut(&id)
+        if let Some(PendingFetch { payload, search: Some(search), request, .. }) = self.awaited.get_mut(&id)
             && request.take_if(|(asked, _)| *asked == peer).is_some()
         {
             self.downloads.cancel_download(id);
@@ -150,7 +150,7 @@ impl Fetcher {
                 break;
             }
             self.delayed.pop();
-            let Some(Awaited { payload, push_position, .. }) = self.awaited.get_mut(&id) else { continue };
+            let Some(PendingFetch { payload, push_position, .. }) = self.awaited.get_mut(&id) else { continue };
             let holders = payload.holders.slots.iter().filter_map(|&slot| sequencer.find_daemon(slot));
             let mut holder_links = holders.filter_map(|holder| links.find_link(holder.identity.address));
             push_position.take_if(|position| !holder_links.any(|link| link.has_queued_pushes(context, *position)));

@@ -29,7 +29,7 @@ pub(crate) struct Plan {
     pub witness: Option<Peer>,
 }
 
-enum Phase {
+enum CoordinatorPhase {
     PreVote,
     Prepare { promises: Vec<Option<Promise>>, wait: Duration, wait_until: Time },
     Accept { proposal: RingConfig, holder_index: u16 },
@@ -39,7 +39,7 @@ pub(super) struct Coordinator {
     pub ballot: Ballot,
     pub expires_at: Time,
     plan: Option<Plan>,
-    phase: Phase,
+    phase: CoordinatorPhase,
     phase_started_at: Time,
     /// For each member and then the witness, whether it has answered in this phase.
     has_replied: Vec<bool>,
@@ -84,7 +84,7 @@ impl Coordinator {
             ballot,
             expires_at: context.now,
             plan,
-            phase: Phase::PreVote,
+            phase: CoordinatorPhase::PreVote,
             phase_started_at: context.now,
             has_replied: Vec::new(),
             request_at: context.now,
@@ -92,13 +92,15 @@ impl Coordinator {
         };
         match coordinator.plan {
             Some(_) => coordinator.begin_prepare(context, ring),
-            None => coordinator.begin_phase(context, ring, Phase::PreVote, get_phase_timeout(context, ring) / 2),
+            None => {
+                coordinator.begin_phase(context, ring, CoordinatorPhase::PreVote, get_phase_timeout(context, ring) / 2)
+            }
         }
         coordinator
     }
 
     pub fn is_pre_voting(&self) -> bool {
-        matches!(self.phase, Phase::PreVote)
+        matches!(self.phase, CoordinatorPhase::PreVote)
     }
 
     /// How many copies of this phase's request to send at once.
@@ -106,14 +108,14 @@ impl Coordinator {
         let missing_count = self.has_replied.iter().filter(|&&has_replied| !has_replied).count();
         match self.phase {
             // A member that does not answer these is excluded, so loss at the coordinator must not hide its promise.
-            Phase::Prepare { .. } if is_majority(&self.has_replied) => {
+            CoordinatorPhase::Prepare { .. } if is_majority(&self.has_replied) => {
                 FINAL_PREPARE_COUNT.div_ceil(missing_count.max(1))
             }
             _ => 1,
         }
     }
 
-    fn begin_phase(&mut self, context: &Context, ring: &Ring, phase: Phase, timeout: Duration) {
+    fn begin_phase(&mut self, context: &Context, ring: &Ring, phase: CoordinatorPhase, timeout: Duration) {
         (self.phase, self.phase_started_at) = (phase, context.now);
         self.has_replied = vec![false; ring.config.count_voters()];
         (self.request_at, self.expires_at) = (context.now, context.now + timeout);
@@ -127,8 +129,11 @@ impl Coordinator {
             } else {
                 Timeouts::PROMISE_WAIT
             });
-        let phase =
-            Phase::Prepare { promises: vec![None; ring.config.count_voters()], wait, wait_until: context.now + wait };
+        let phase = CoordinatorPhase::Prepare {
+            promises: vec![None; ring.config.count_voters()],
+            wait,
+            wait_until: context.now + wait,
+        };
         self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
     }
 
@@ -142,7 +147,12 @@ impl Coordinator {
             Cut::Accepted(proposal) => proposal.clone(),
             Cut::New(seq) => choose_members(settings, ring, self.plan.take(), promises, (cut_promises, seq)),
         };
-        self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
+        self.begin_phase(
+            context,
+            ring,
+            CoordinatorPhase::Accept { proposal, holder_index },
+            2 * get_phase_timeout(context, ring),
+        );
         // The witness holds no entry, so it accepts only instead of a silent member.
         if promises.iter().all(Option::is_some) {
             self.has_replied.truncate(promises.len());
@@ -151,11 +161,12 @@ impl Coordinator {
 
     pub fn handle_reply(&mut self, now: Time, sender_index: usize, reply: ReformationMessage) {
         match (&mut self.phase, reply) {
-            (Phase::PreVote, ReformationMessage::PreVoteGranted(ballot)) if ballot == self.ballot => {}
-            (Phase::Accept { .. }, ReformationMessage::Accepted(ballot)) if ballot == self.ballot => {}
-            (Phase::Prepare { promises, wait, wait_until }, ReformationMessage::Promised(ballot, promise))
-                if ballot == self.ballot =>
-            {
+            (CoordinatorPhase::PreVote, ReformationMessage::PreVoteGranted(ballot)) if ballot == self.ballot => {}
+            (CoordinatorPhase::Accept { .. }, ReformationMessage::Accepted(ballot)) if ballot == self.ballot => {}
+            (
+                CoordinatorPhase::Prepare { promises, wait, wait_until },
+                ReformationMessage::Promised(ballot, promise),
+            ) if ballot == self.ballot => {
                 // A late promise shows that datagrams are lost or delayed, so the missing ones may still arrive too.
                 if promises[sender_index].replace(promise).is_none() && *wait_until - now < *wait / 2 {
                     (self.expires_at, *wait_until) = (self.expires_at + (now + *wait - *wait_until), now + *wait);
@@ -168,7 +179,7 @@ impl Coordinator {
 
     /// Discards the promises of members that were restored from a memory snapshot, and shows each the hop that proves it.
     pub fn reject_restored_members(&mut self, context: &mut Context, ring: &mut Ring) {
-        let Phase::Prepare { promises, .. } = &mut self.phase else { return };
+        let CoordinatorPhase::Prepare { promises, .. } = &mut self.phase else { return };
         let (hop, indexes) = find_restored_members(&promises[..ring.get_member_count()]);
         for index in indexes {
             (promises[index], self.has_replied[index]) = (None, false);
@@ -186,7 +197,7 @@ impl Coordinator {
     fn has_all_promises(&self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> bool {
         let mut missing = (0..ring.get_member_count()).filter(|&index| !self.has_replied[index]).peekable();
         let wait = get_retry_interval(context, ring) + get_reply_delay(context, ring);
-        let Phase::Prepare { wait: promise_wait, .. } = self.phase else { return false };
+        let CoordinatorPhase::Prepare { wait: promise_wait, .. } = self.phase else { return false };
         let max_running_time = promise_wait.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
         let is_unreachable = |index| {
             ring.stalls.get_min_limit(context) > max_running_time
@@ -202,7 +213,7 @@ impl Coordinator {
     /// Moves to the next phase if the replies allow it. Returns the decision after the last one.
     pub fn advance_phase(&mut self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> Option<RingConfig> {
         // A member can begin to stall at any time, and the report of another's stall can arrive during the wait.
-        if let Phase::Prepare { wait_until, .. } = &mut self.phase {
+        if let CoordinatorPhase::Prepare { wait_until, .. } = &mut self.phase {
             let extension = self.phase_started_at + ring.stalls.get_min_limit(context) - *wait_until;
             (*wait_until, self.expires_at) = (*wait_until + extension, self.expires_at + extension);
         }
@@ -212,14 +223,16 @@ impl Coordinator {
             None => is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies),
         };
         match &self.phase {
-            Phase::PreVote if has_quorum => self.begin_prepare(context, ring),
-            Phase::Prepare { promises, wait_until, .. }
+            CoordinatorPhase::PreVote if has_quorum => self.begin_prepare(context, ring),
+            CoordinatorPhase::Prepare { promises, wait_until, .. }
                 if has_quorum
                     && (self.has_all_promises(context, ring, heartbeats) || context.check_deadline(*wait_until)) =>
             {
                 self.begin_accept(context, ring, &promises.clone());
             }
-            Phase::Accept { proposal, .. } if is_majority(&self.has_replied) => return Some(proposal.clone()),
+            CoordinatorPhase::Accept { proposal, .. } if is_majority(&self.has_replied) => {
+                return Some(proposal.clone());
+            }
             _ => {}
         }
         context.wake_at(self.expires_at);
@@ -238,9 +251,9 @@ impl Coordinator {
             return None;
         }
         let request = match &self.phase {
-            Phase::PreVote => ReformationMessage::PreVote(self.ballot),
-            Phase::Prepare { .. } => ReformationMessage::Prepare(self.ballot),
-            Phase::Accept { proposal, holder_index } => ReformationMessage::Accept {
+            CoordinatorPhase::PreVote => ReformationMessage::PreVote(self.ballot),
+            CoordinatorPhase::Prepare { .. } => ReformationMessage::Prepare(self.ballot),
+            CoordinatorPhase::Accept { proposal, holder_index } => ReformationMessage::Accept {
                 ballot: self.ballot,
                 proposal: proposal.clone(),
                 holder_index: *holder_index,

@@ -3,7 +3,7 @@
 //! Another generation orders only after a majority of the hosts has been in it at one time. A daemon is in no other
 //! generation from its `presence_position` until it consumes an item. So while such intervals of a majority overlap
 //! without a gap, no majority was outside, even of a list that differs by one name. A daemon counts for quorum only once the
-//! proof has reached its own interval. That interval continues across a restart if the process inherits a [`Presence`](crate::Presence).
+//! proof has reached its own interval. That interval continues across a restart if the process inherits a [`GenerationRecord`](crate::GenerationRecord).
 
 use serde::{Deserialize, Serialize};
 

@@ -9,7 +9,7 @@ use crate::format::datagram::Identity;
 use crate::format::host_list::HostListRecord;
 use crate::format::item::{AdmissionState, ClusterItem};
 use crate::format::record::{Attachment, StateChange};
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 use crate::format::status::{Event, RemovalReason, SuspensionReason};
 use crate::format::timeouts::MAX_BACKOFF_FAILURE_COUNT;
 use crate::sequencer::{Change, Feed, Sequencer};

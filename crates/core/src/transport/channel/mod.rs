@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Time;
 use crate::format::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, Malformed, MissingRange};
-use crate::format::rollback::Watermark;
+use crate::format::restore_detection::Watermark;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 use batch_clock::BatchClock;

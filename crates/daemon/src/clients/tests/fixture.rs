@@ -1,4 +1,4 @@
-//! [`Clients`] with real connections, a simulated clock, and the test in the role of the stream.
+//! [`ClientServer`] with real connections, a simulated clock, and the test in the role of the stream.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -12,7 +12,7 @@ use ordercast_wire::frame::write_frame;
 use ordercast_wire::request::Content;
 
 use crate::ConfigSource;
-use crate::clients::{ClientLimits, Clients};
+use crate::clients::{ClientLimits, ClientServer};
 
 pub const TRANSPORTS: [Transport; 2] = [Transport::Socket, Transport::SharedMemory];
 /// On both sides of the size from which a socket gets fragments.
@@ -21,7 +21,7 @@ pub const PAYLOAD_SIZES: [usize; 2] = [1000, 40_000];
 pub const ORIGIN_NAME: &str = "origin";
 
 pub struct Fixture {
-    pub clients: Clients,
+    pub clients: ClientServer,
     pub node: Node,
     pub now: Time,
     /// What the node reports.
@@ -90,7 +90,7 @@ impl Fixture {
         let config = ConfigSource { socket_path, ..Default::default() }.load_config().unwrap();
         let (mut options, now) = (config.get_client_options(), Time(0) + Duration::from_secs(1000));
         options.limits = limits;
-        let (clients, node) = (Clients::bind(options, now).unwrap(), Node::new(config.node, 1, Time(0)));
+        let (clients, node) = (ClientServer::bind(options, now).unwrap(), Node::new(config.node, 1, Time(0)));
         Self {
             clients,
             node,

@@ -8,7 +8,7 @@ use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{Prefix, Start, Target};
 
-use super::{Clients, OrderedRequest, RequestHeader};
+use super::{ClientTable, OrderedRequest, RequestHeader};
 use crate::clients::delivery::Delivery;
 use crate::clients::subscribers::Replay;
 use crate::format::connection_record::{
@@ -61,7 +61,7 @@ fn encode_record(record: &ConnectionRecord) -> Vec<u8> {
     body
 }
 
-impl Clients {
+impl ClientTable {
     fn find_connection_id(&self, client: ClientKey) -> Option<u64> {
         *self.ids_by_client.get(client)?
     }

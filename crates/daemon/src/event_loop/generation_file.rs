@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use ordercast_core::Presence;
+use ordercast_core::GenerationRecord;
 
 use super::lease_file::{is_absent, replace_file};
 use crate::config::{ClusterKey, Config};
@@ -26,7 +26,7 @@ const MAX_FILE_AGE: Duration = Duration::from_secs(24 * 3600);
 
 /// The file `ordercast-generation-DIGEST` and its copy `SOCKET_PATH.generation`, with one line: the generation, the
 /// position, the founding delay in milliseconds, and `owner`.
-pub(super) struct PresenceFile {
+pub(super) struct GenerationFile {
     directories: Vec<PathBuf>,
     /// One for each key. Only the first is written. Empty for a daemon without `hosts`, which has no other generation.
     file_names: Vec<String>,
@@ -34,15 +34,15 @@ pub(super) struct PresenceFile {
     daemon_name: String,
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
     owner: Option<String>,
-    stored_presence: Option<Presence>,
+    stored_generation_record: Option<GenerationRecord>,
 }
 
-fn parse_presence(text: &str, owner: &str, file_age: Duration) -> Option<Presence> {
+fn parse_generation_record(text: &str, owner: &str, file_age: Duration) -> Option<GenerationRecord> {
     let (generation, rest) = text.strip_suffix('\n')?.split_once(' ')?;
     let (position, rest) = rest.split_once(' ')?;
     let (delay_ms, _) = rest.split_once(' ').filter(|&(_, stored_owner)| stored_owner == owner)?;
     let founding_delay = Duration::from_millis(delay_ms.parse().ok()?).saturating_sub(file_age);
-    Some(Presence { generation: generation.parse().ok()?, position: position.parse().ok()?, founding_delay })
+    Some(GenerationRecord { generation: generation.parse().ok()?, position: position.parse().ok()?, founding_delay })
 }
 
 fn list_file_names(keys: &[ClusterKey], daemon_name: &str) -> Vec<String> {
@@ -60,9 +60,9 @@ fn measure_file_age(path: &Path) -> Duration {
     modified_at.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default()
 }
 
-impl PresenceFile {
+impl GenerationFile {
     /// Removes the file, and also returns its value. The caller has bound its sockets, so the previous process has ended.
-    pub fn open(config: &Config) -> anyhow::Result<(Self, Option<Presence>)> {
+    pub fn open(config: &Config) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
         let keys = if config.file.hosts.is_empty() { &[][..] } else { &config.keys };
         Self::open_in(DIRECTORIES.map(PathBuf::from).into(), &config.socket_path, &config.node.name, keys)
     }
@@ -72,7 +72,7 @@ impl PresenceFile {
         socket_path: &Path,
         daemon_name: &str,
         keys: &[ClusterKey],
-    ) -> anyhow::Result<(Self, Option<Presence>)> {
+    ) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
         let mut copy_path = socket_path.to_owned();
         copy_path.as_mut_os_string().push(".generation");
         let file = Self {
@@ -81,12 +81,12 @@ impl PresenceFile {
             copy_path,
             daemon_name: daemon_name.to_owned(),
             owner: fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim())),
-            stored_presence: None,
+            stored_generation_record: None,
         };
-        let presence = file.read_presence();
+        let generation_record = file.read_generation_record();
         file.remove_files()?;
         file.remove_expired_files();
-        Ok((file, presence))
+        Ok((file, generation_record))
     }
 
     fn iterate_paths<'a>(&'a self, file_names: &'a [String]) -> impl Iterator<Item = PathBuf> {
@@ -98,17 +98,21 @@ impl PresenceFile {
         self.iterate_paths(self.file_names.get(..1).unwrap_or_default())
     }
 
-    fn read_presence(&self) -> Option<Presence> {
+    fn read_generation_record(&self) -> Option<GenerationRecord> {
         let text = fs::read_to_string(&self.copy_path).ok()?;
         let is_equal = |path: &PathBuf| is_own_file(path) && fs::read_to_string(path).is_ok_and(|other| other == text);
         let path = self.iterate_paths(&self.file_names).find(is_equal)?;
-        parse_presence(&text, self.owner.as_deref()?, measure_file_age(&path))
+        parse_generation_record(&text, self.owner.as_deref()?, measure_file_age(&path))
     }
 
-    /// Writes `presence` if it has changed. After an error a file has the previous value, and the process must exit.
+    /// Writes `generation_record` if it has changed. After an error a file has the previous value, and the process must exit.
     #[inline]
-    pub fn store_presence(&mut self, presence: Option<Presence>) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.stored_presence, presence) == presence { Ok(()) } else { self.write_files() }
+    pub fn store_generation_record(&mut self, generation_record: Option<GenerationRecord>) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.stored_generation_record, generation_record) == generation_record {
+            Ok(())
+        } else {
+            self.write_files()
+        }
     }
 
     /// Moves the file after a reload of the keys. After an error nothing has moved.
@@ -140,9 +144,11 @@ impl PresenceFile {
     }
 
     fn create_files(&self) -> anyhow::Result<()> {
-        let Some((presence, owner)) = self.stored_presence.zip(self.owner.as_ref()) else { return Ok(()) };
+        let Some((generation_record, owner)) = self.stored_generation_record.zip(self.owner.as_ref()) else {
+            return Ok(());
+        };
         let Some(file_name) = self.file_names.first() else { return Ok(()) };
-        let Presence { generation, position, founding_delay } = presence;
+        let GenerationRecord { generation, position, founding_delay } = generation_record;
         let line = format!("{generation} {position} {} {owner}", founding_delay.as_millis());
         let is_written = self.iterate_candidate_paths().any(|path| replace_file(&path, &line).is_ok());
         anyhow::ensure!(is_written, "cannot write {file_name} in any of {:?}", self.directories);
@@ -178,8 +184,8 @@ mod tests {
 
     use super::*;
 
-    const PRESENCE: Option<Presence> =
-        Some(Presence { generation: u64::MAX, position: 7, founding_delay: Duration::ZERO });
+    const RECORD: Option<GenerationRecord> =
+        Some(GenerationRecord { generation: u64::MAX, position: 7, founding_delay: Duration::ZERO });
     const KEY: ClusterKey = ClusterKey([1; 32]);
     const OTHER_KEY: ClusterKey = ClusterKey([2; 32]);
 
@@ -196,47 +202,50 @@ mod tests {
             socket_name: &str,
             daemon_name: &str,
             keys: &[ClusterKey],
-        ) -> (PresenceFile, Option<Presence>) {
+        ) -> (GenerationFile, Option<GenerationRecord>) {
             let directories = vec![self.0.path().join("absent"), self.0.path().to_owned()];
-            PresenceFile::open_in(directories, &self.0.path().join(socket_name), daemon_name, keys).unwrap()
+            GenerationFile::open_in(directories, &self.0.path().join(socket_name), daemon_name, keys).unwrap()
         }
 
-        fn open_default_file(&self) -> (PresenceFile, Option<Presence>) {
+        fn open_default_file(&self) -> (GenerationFile, Option<GenerationRecord>) {
             self.open_file("daemon.sock", "daemon", &[KEY])
         }
     }
 
-    fn find_path(file: &PresenceFile) -> PathBuf {
+    fn find_path(file: &GenerationFile) -> PathBuf {
         file.iterate_candidate_paths().find(|path| path.exists()).unwrap()
     }
 
-    fn set_file_age(file: &PresenceFile, age: Duration) {
+    fn set_file_age(file: &GenerationFile, age: Duration) {
         fs::File::open(find_path(file)).unwrap().set_modified(SystemTime::now() - age).unwrap();
     }
 
     #[test]
     fn only_the_next_process_inherits_the_last_value() {
         let host = Host::new();
-        host.open_default_file().0.store_presence(PRESENCE).unwrap();
-        assert_eq!([host.open_default_file().1, host.open_default_file().1], [PRESENCE, None]);
+        host.open_default_file().0.store_generation_record(RECORD).unwrap();
+        assert_eq!([host.open_default_file().1, host.open_default_file().1], [RECORD, None]);
         let (mut file, _) = host.open_default_file();
-        [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence).unwrap());
+        [RECORD, None]
+            .into_iter()
+            .for_each(|generation_record| file.store_generation_record(generation_record).unwrap());
         assert_eq!(host.open_default_file().1, None);
     }
 
     /// Bug 2004.
     #[test]
     fn process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster() {
-        let other_presence = PRESENCE.map(|presence| Presence { generation: 1, ..presence });
+        let other_generation_record =
+            RECORD.map(|generation_record| GenerationRecord { generation: 1, ..generation_record });
         for (daemon_name, keys, expected) in [
             ("daemon", &[KEY][..], None),
             ("daemon", &[OTHER_KEY, KEY], None),
-            ("daemon", &[OTHER_KEY], PRESENCE),
-            ("other", &[KEY], PRESENCE),
+            ("daemon", &[OTHER_KEY], RECORD),
+            ("other", &[KEY], RECORD),
         ] {
             let host = Host::new();
-            host.open_default_file().0.store_presence(PRESENCE).unwrap();
-            host.open_file("moved.sock", daemon_name, keys).0.store_presence(other_presence).unwrap();
+            host.open_default_file().0.store_generation_record(RECORD).unwrap();
+            host.open_file("moved.sock", daemon_name, keys).0.store_generation_record(other_generation_record).unwrap();
             assert_eq!(host.open_default_file().1, expected, "name = {daemon_name}, {} keys", keys.len());
         }
     }
@@ -244,8 +253,8 @@ mod tests {
     #[test]
     fn process_that_shares_only_the_socket_invalidates_the_value() {
         let host = Host::new();
-        host.open_default_file().0.store_presence(PRESENCE).unwrap();
-        PresenceFile::open_in(Vec::new(), &host.0.path().join("daemon.sock"), "daemon", &[KEY]).unwrap();
+        host.open_default_file().0.store_generation_record(RECORD).unwrap();
+        GenerationFile::open_in(Vec::new(), &host.0.path().join("daemon.sock"), "daemon", &[KEY]).unwrap();
         assert_eq!(host.open_default_file().1, None);
     }
 
@@ -253,20 +262,23 @@ mod tests {
     fn value_outlasts_a_rotation_of_the_key_and_a_deletion() {
         let host = Host::new();
         let (mut file, _) = host.open_default_file();
-        file.store_presence(PRESENCE).unwrap();
+        file.store_generation_record(RECORD).unwrap();
         let old_path = find_path(&file);
         file.set_keys(&[OTHER_KEY]).unwrap();
         assert!(!old_path.exists());
         fs::remove_file(find_path(&file)).unwrap();
         file.restore_file();
-        assert_eq!(host.open_file("daemon.sock", "daemon", &[OTHER_KEY]).1, PRESENCE);
+        assert_eq!(host.open_file("daemon.sock", "daemon", &[OTHER_KEY]).1, RECORD);
     }
 
     #[test]
     fn founding_delay_is_reduced_by_the_age_of_the_file() {
         let (host, hour) = (Host::new(), Duration::from_secs(3600));
         let (mut file, _) = host.open_default_file();
-        file.store_presence(PRESENCE.map(|presence| Presence { founding_delay: 3 * hour, ..presence })).unwrap();
+        file.store_generation_record(
+            RECORD.map(|generation_record| GenerationRecord { founding_delay: 3 * hour, ..generation_record }),
+        )
+        .unwrap();
         set_file_age(&file, hour);
         let founding_delay = host.open_default_file().1.unwrap().founding_delay;
         assert!((hour..=2 * hour).contains(&founding_delay), "founding_delay = {founding_delay:?}");
@@ -274,10 +286,10 @@ mod tests {
 
     #[test]
     fn only_the_start_of_another_daemon_deletes_an_expired_file() {
-        for (has_other_start, expected) in [(false, PRESENCE), (true, None)] {
+        for (has_other_start, expected) in [(false, RECORD), (true, None)] {
             let host = Host::new();
             let (mut file, _) = host.open_default_file();
-            file.store_presence(PRESENCE).unwrap();
+            file.store_generation_record(RECORD).unwrap();
             set_file_age(&file, 2 * MAX_FILE_AGE);
             if has_other_start {
                 host.open_file("other.sock", "other", &[OTHER_KEY]);
@@ -289,11 +301,11 @@ mod tests {
     #[test]
     fn file_of_another_daemon_or_boot_is_ignored() {
         let host = Host::new();
-        host.open_file("daemon.sock", "other", &[KEY]).0.store_presence(PRESENCE).unwrap();
-        let (mut file, presence) = host.open_default_file();
-        assert_eq!(presence, None);
+        host.open_file("daemon.sock", "other", &[KEY]).0.store_generation_record(RECORD).unwrap();
+        let (mut file, generation_record) = host.open_default_file();
+        assert_eq!(generation_record, None);
         file.owner = Some("other-boot-id daemon".into());
-        file.store_presence(PRESENCE).unwrap();
+        file.store_generation_record(RECORD).unwrap();
         assert_eq!(host.open_default_file().1, None);
     }
 }

@@ -15,13 +15,13 @@ use ordercast_shm::{ClosedEventQueue, release_closed_file};
 use super::client_socket::ClientSocket;
 use super::socket_buffer::has_unread_bytes;
 
-/// The time between two checks of a remnant doubles from the first value to the second.
+/// The time between two checks of a closed buffer doubles from the first value to the second.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Most checks of one iteration. Unmapping a queue takes much longer than a time slice.
 const MAX_CHECK_COUNT: usize = super::MAX_REMOVAL_COUNT;
 
-enum Remnant {
+enum ClosedBuffer {
     Queue(ClosedEventQueue),
     /// With the bytes by which its buffer was enlarged.
     Socket(ClientSocket, usize),
@@ -29,7 +29,7 @@ enum Remnant {
     File(File, usize),
 }
 
-impl Remnant {
+impl ClosedBuffer {
     fn get_resident_bytes(&self) -> usize {
         match self {
             Self::Queue(queue) => queue.get_resident_bytes(),
@@ -48,14 +48,14 @@ impl Remnant {
 }
 
 #[derive(Default)]
-pub struct Remnants {
+pub struct ClosedConnectionBuffers {
     /// By the time of the next check and a serial number, each with the interval that follows that check.
-    entries: BTreeMap<(Time, u64), (Remnant, Duration)>,
+    entries: BTreeMap<(Time, u64), (ClosedBuffer, Duration)>,
     serial_number: u64,
     file_count: usize,
 }
 
-impl Remnants {
+impl ClosedConnectionBuffers {
     /// Counts connections, and so omits their files.
     pub fn get_count(&self) -> usize {
         self.entries.len() - self.file_count
@@ -68,7 +68,7 @@ impl Remnants {
     /// Adds the queue's memory to `charged_bytes`.
     pub fn add_queue(&mut self, now: Time, queue: ClosedEventQueue, charged_bytes: &mut usize) {
         *charged_bytes += queue.get_resident_bytes();
-        self.insert_remnant(now, Remnant::Queue(queue), MIN_CHECK_INTERVAL);
+        self.insert_closed_buffer(now, ClosedBuffer::Queue(queue), MIN_CHECK_INTERVAL);
     }
 
     /// Closes `stream` if the client has read everything. Otherwise the client only sees it as closed, and
@@ -79,7 +79,11 @@ impl Remnants {
             // It cannot fail on a connected Unix socket.
             let _ = stream.shutdown(Shutdown::Both);
             *charged_bytes += extra_bytes;
-            self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::Socket(stream, extra_bytes), MIN_CHECK_INTERVAL);
+            self.insert_closed_buffer(
+                now + MIN_CHECK_INTERVAL,
+                ClosedBuffer::Socket(stream, extra_bytes),
+                MIN_CHECK_INTERVAL,
+            );
         }
     }
 
@@ -87,26 +91,30 @@ impl Remnants {
     pub fn add_file(&mut self, now: Time, own_file: File, file_bytes: usize, charged_bytes: &mut usize) {
         *charged_bytes += file_bytes;
         self.file_count += 1;
-        self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::File(own_file, file_bytes), MIN_CHECK_INTERVAL);
+        self.insert_closed_buffer(
+            now + MIN_CHECK_INTERVAL,
+            ClosedBuffer::File(own_file, file_bytes),
+            MIN_CHECK_INTERVAL,
+        );
     }
 
-    /// Checks the remnants that are due, and subtracts the freed memory from `charged_bytes`.
+    /// Checks the closed buffers that are due, and subtracts the freed memory from `charged_bytes`.
     pub fn release_memory(&mut self, now: Time, charged_bytes: &mut usize) {
         for _ in 0..MAX_CHECK_COUNT {
             let Some(entry) = self.entries.first_entry().filter(|entry| entry.key().0 <= now) else { return };
-            let (mut remnant, interval) = entry.remove();
-            *charged_bytes -= remnant.get_resident_bytes();
-            if remnant.release_memory() {
-                *charged_bytes += remnant.get_resident_bytes();
-                self.insert_remnant(now + interval, remnant, MAX_CHECK_INTERVAL.min(2 * interval));
-            } else if let Remnant::File(..) = remnant {
+            let (mut closed_buffer, interval) = entry.remove();
+            *charged_bytes -= closed_buffer.get_resident_bytes();
+            if closed_buffer.release_memory() {
+                *charged_bytes += closed_buffer.get_resident_bytes();
+                self.insert_closed_buffer(now + interval, closed_buffer, MAX_CHECK_INTERVAL.min(2 * interval));
+            } else if let ClosedBuffer::File(..) = closed_buffer {
                 self.file_count -= 1;
             }
         }
     }
 
-    fn insert_remnant(&mut self, check_at: Time, remnant: Remnant, interval: Duration) {
+    fn insert_closed_buffer(&mut self, check_at: Time, closed_buffer: ClosedBuffer, interval: Duration) {
         self.serial_number += 1;
-        self.entries.insert((check_at, self.serial_number), (remnant, interval));
+        self.entries.insert((check_at, self.serial_number), (closed_buffer, interval));
     }
 }
