@@ -89,7 +89,6 @@ Their stops took 1 s in the median, and up to 7 and 11 s. `bench` now divides it
 
 - A diverged ring member serves the log's shard with consistent but wrong positions until the next checkpoint, as it serves its leaves. A diverged holder's sums do not match, which gives `lost`.
 - A read's timeouts start no measurement of the path. If only large datagrams are lost, and no other traffic has found that, a replay of 1 MB took 24 s.
-- [Bug 2364](bug-2364-suspended-holders-miss-messages.md): suspended holders lack the messages that were in flight.
 - A changed bit in an index's hash of the names would hide a message. The CRCs cover only the bodies.
 
 ## 400 daemons on one machine

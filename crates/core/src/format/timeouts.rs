@@ -331,6 +331,8 @@ impl Timeouts {
     /// Between the repetitions of an offer, and the silence after which it goes to another daemon.
     pub const HISTORY_OFFER_INTERVAL: Timeout = Timeout::from_millis(50);
     pub const HISTORY_OFFER_TIMEOUT: Timeout = Timeout::from_millis(500);
+    /// Between two passes of a former holder's backfill.
+    pub const HISTORY_BACKFILL_INTERVAL: Timeout = Timeout::from_millis(200);
     /// From a change of the ring until its members fill the new ones.
     pub const HISTORY_REPAIR_DELAY: Timeout = Timeout::from_millis(500);
 }
@@ -383,5 +385,6 @@ assert_shorter!(DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
 // A replica refuses a read before that is repeated, and an exiting daemon is found before its segments count as lost.
 assert_shorter!(HISTORY_APPLY_WAIT => HISTORY_READ_TIMEOUT);
 assert_shorter!(6 * HISTORY_SURVEY_INTERVAL, HISTORY_OFFER_TIMEOUT => HISTORY_LOSS_WAIT);
+assert_shorter!(4 * HISTORY_BACKFILL_INTERVAL => HISTORY_LOSS_WAIT);
 // Batching alone makes no daemon lag.
 assert_shorter!(2 * MAX_BATCH_DELAY => NORMAL_LAG);

@@ -3,13 +3,16 @@
 //! Each replica's `recorder` appends the messages that it holds anyway to its `store`, from which its `server` answers
 //! reads. A daemon's `replays` find those stores in a `directory`, and share each `round` of `reads`, which proves that it
 //! is complete. A daemon makes `offers` of the segments that have too few copies, and the receiver's `downloads` copy them.
+//! A former holder's `backfill` adds its last payloads, with the `positions` that the ring members keep.
 
+mod backfill;
 mod budget;
 mod directory;
 mod downloads;
 mod matcher;
 mod offers;
 mod outbox;
+mod positions;
 mod reads;
 mod recorder;
 mod replays;
@@ -24,6 +27,7 @@ use std::net::SocketAddr;
 use crate::Time;
 use crate::format::messages::history::{HistoryMessage, Inventory};
 use crate::format::ring_config::Peer;
+use crate::replication::payload::PayloadStore;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 use downloads::Downloads;
@@ -43,6 +47,8 @@ pub(crate) struct Environment<'a> {
     pub ring_epoch: u32,
     /// Present on a replica.
     pub sequencer: Option<&'a Sequencer>,
+    /// Those of its present term as a replica and its earlier ones.
+    pub payloads: Option<&'a PayloadStore>,
     /// Whether this daemon is a replica that is behind with the log.
     pub is_busy: bool,
     /// Whether it is in contact with a quorum.
@@ -144,6 +150,16 @@ impl History {
                 }
                 self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
             }
+            HistoryMessage::PositionRequest { slot, span } => {
+                if let Some(page) = store.positions.as_ref().map(|positions| positions.read_page(slot, span)) {
+                    self.outbox.send_message(context, source, HistoryMessage::Positions(page));
+                }
+            }
+            HistoryMessage::Positions(page) => {
+                if let Some(backfill) = store.backfill {
+                    backfill.handle_page(context, environment, store, &mut self.outbox, (source, page));
+                }
+            }
         }
     }
 
@@ -155,10 +171,11 @@ impl History {
         store: &mut HistoryStore,
         retained_bytes: usize,
     ) {
-        store.enforce_limits(context, retained_bytes);
+        store.enforce_limits(context, environment.sequencer, retained_bytes);
         for message in self.outbox.take_local_messages() {
             self.handle_message(context, environment, store, context.config.address, message);
         }
+        store.backfill = store.backfill.and_then(|each| each.poll_pass(context, environment, store, &mut self.outbox));
         self.server.serve_requests(context, environment, store, &mut self.outbox);
         self.replays.poll_rounds(context, environment, &mut self.outbox);
         for source in self.downloads.poll_reads(context, store, &mut self.outbox) {

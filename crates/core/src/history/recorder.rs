@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 
+use super::backfill::Backfill;
+use super::positions::PositionIndex;
 use super::segment::Entry;
 use super::store::HistoryStore;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::item_index::ItemIndex;
 use crate::format::message_checksum::is_message_checksum_valid;
-use crate::format::messages::history::Shard;
+use crate::format::messages::history::{MessagePosition, Shard};
 use crate::replication::payload::PayloadStore;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -38,18 +40,23 @@ impl Recorder {
         self.slot.map(Shard::Holder).into_iter().chain(self.records_log.then_some(Shard::Log))
     }
 
-    /// Ends the term.
-    pub fn into_store(mut self) -> HistoryStore {
+    /// Ends the term, in which this replica has applied the items up to `position`, and has stored `payloads`.
+    pub fn into_store(mut self, context: &Context, position: u64, payloads: &PayloadStore) -> HistoryStore {
         self.iterate_open_shards().for_each(|shard| self.store.close_shard(shard));
+        self.store.positions = None;
+        if let Some(slot) = self.slot.filter(|_| payloads.unordered_bytes > 0) {
+            self.store.backfill = Some(Backfill::new(context, slot, position, self.store.backfill));
+        }
         self.store
     }
 
-    /// Makes a ring member record the messages in the log, for the rest of its term. Its sequencer is at `position`.
+    /// Makes a ring member record the messages in the log and the positions of the others, for the rest of its term. Its sequencer is at `position`.
     #[inline]
     pub fn open_log_shard(&mut self, now: Time, position: u64) {
         if !std::mem::replace(&mut self.records_log, true) {
             self.store.open_shard(now, Shard::Log, self.last_message_position);
             self.store.extend_shard(now, Shard::Log, position, self.last_message_position);
+            self.store.positions = Some(PositionIndex::new(position));
         }
     }
 
@@ -76,7 +83,11 @@ impl Recorder {
                     payloads.get_payload(id),
                 );
             }
-            self.last_message_position = item.position;
+            let previous_position = std::mem::replace(&mut self.last_message_position, item.position);
+            if let Some(positions) = &mut self.store.positions {
+                let message = MessagePosition { position: item.position, previous_position, id };
+                positions.push_message(context.now, sequencer, holders, message);
+            }
         }
         inline_messages.for_each(|message| self.record_inline_message(context, message));
         debug_assert_eq!(self.last_message_position, sequencer.last_message_position);

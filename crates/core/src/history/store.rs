@@ -3,15 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::backfill::Backfill;
+use super::positions::PositionIndex;
 use super::segment::{Entry, Segment};
 use crate::Time;
 use crate::format::messages::history::{Shard, Span};
+use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
 /// The messages of a segment differ in age by at most `history_duration` divided by this.
 const SEGMENTS_PER_DURATION: u32 = 16;
 /// The history is empty once this share of a budget is used, which leaves the allocator time to return its memory.
 const MAX_BUDGET_SHARE: f64 = 0.75;
+/// The [`PositionIndex`] takes at most the limit divided by this.
+const INDEX_DIVISOR: usize = 4;
 /// The segments that one poll frees.
 const MAX_DISCARD_COUNT: usize = 64;
 /// An inventory lists at most this many spans of each shard, the latest ones.
@@ -39,6 +44,9 @@ pub(crate) struct HistoryStore {
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
     pub(super) expired_position: u64,
+    /// Present on a ring member.
+    pub(super) positions: Option<PositionIndex>,
+    pub(super) backfill: Option<Backfill>,
 }
 
 /// Returns the history's part of the `budgets`, each of which is a use and its limit. The history shrinks to zero as
@@ -69,11 +77,11 @@ impl SegmentList {
 
 impl HistoryStore {
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        self.memory_bytes + self.positions.as_ref().map_or(0, |positions| positions.memory_bytes)
     }
 
     pub(super) fn get_free_bytes(&self) -> usize {
-        self.limit_bytes.unwrap_or(0).saturating_sub(self.memory_bytes)
+        self.limit_bytes.unwrap_or(0).saturating_sub(self.get_memory_bytes())
     }
 
     #[inline]
@@ -251,13 +259,21 @@ impl HistoryStore {
     /// Discards the segments that are too old, and then the oldest ones until the rest fits the memory that the retention
     /// and the clients leave unused. This daemon uses `retained_bytes` of `retention_bytes`.
     #[inline]
-    pub(super) fn enforce_limits(&mut self, context: &mut Context, retained_bytes: usize) {
+    pub(super) fn enforce_limits(
+        &mut self,
+        context: &mut Context,
+        sequencer: Option<&Sequencer>,
+        retained_bytes: usize,
+    ) {
         let tuning = &context.config.tuning;
         let max_bytes = if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes };
         let limit_bytes =
             compute_limit(max_bytes, [(retained_bytes, tuning.retention_bytes), context.output.get_receive_memory()]);
         self.limit_bytes = Some(limit_bytes);
-        if context.check_deadline(self.expires_at) || self.memory_bytes > limit_bytes {
+        if let Some((positions, sequencer)) = self.positions.as_mut().zip(sequencer) {
+            positions.discard_runs(context, sequencer, limit_bytes / INDEX_DIVISOR);
+        }
+        if context.check_deadline(self.expires_at) || self.get_memory_bytes() > limit_bytes {
             self.discard_segments(context, limit_bytes);
         }
     }
@@ -271,7 +287,7 @@ impl HistoryStore {
                 return;
             };
             self.expires_at = time + context.config.tuning.history_duration;
-            if !context.check_deadline(self.expires_at) && self.memory_bytes <= limit_bytes {
+            if !context.check_deadline(self.expires_at) && self.get_memory_bytes() <= limit_bytes {
                 return;
             }
             context.counters.history_eviction_count += u64::from(context.now < self.expires_at && limit_bytes > 0);

@@ -35,7 +35,7 @@ use crate::format::status::ReformationReason;
 use crate::format::timeouts::Timeouts;
 use crate::history::HistoryStore;
 use crate::replica::item_recovery::read_chunk;
-use crate::replication::payload::PayloadExchange;
+use crate::replication::payload::{PayloadExchange, PayloadStore};
 use crate::replication::stream::ItemStore;
 use crate::ring::reformation::{Broadcast, Reformation, Witness};
 use crate::ring::{Circulation, Ring};
@@ -229,7 +229,8 @@ impl Replica {
     fn discard_upstream(&mut self, context: &Context, mut upstream: Upstream) {
         self.lateness_meter.clear_samples();
         upstream.exchange.end_term();
-        self.history_store = upstream.recorder.into_store();
+        self.history_store =
+            upstream.recorder.into_store(context, upstream.replicated.sequencer.position, &upstream.exchange.store);
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.get_absence_limit()));
     }
@@ -301,15 +302,18 @@ impl Replica {
         self.get_upstream().map_or(&self.history_store, |upstream| &upstream.recorder.store)
     }
 
-    /// Also returns a replica's sequencer, and the ring that has replaced a former member's.
-    pub fn get_history_store_mut(&mut self) -> (&mut HistoryStore, Option<&Sequencer>, &[Peer]) {
+    /// Also returns a replica's sequencer, the payloads, and the ring that has replaced a former member's.
+    pub fn get_history_store_mut(&mut self) -> (&mut HistoryStore, Option<&Sequencer>, Option<&PayloadStore>, &[Peer]) {
+        let former_payloads = self.former_exchange.as_ref().map(|(exchange, _)| &exchange.store);
         let upstream = match &mut self.stage {
             Stage::Follower(follower) => &mut follower.upstream,
             Stage::Member(member) => &mut member.upstream,
-            Stage::Retired { ring, .. } => return (&mut self.history_store, None, &ring.config.members),
-            _ => return (&mut self.history_store, None, &[]),
+            Stage::Retired { ring, .. } => {
+                return (&mut self.history_store, None, former_payloads, &ring.config.members);
+            }
+            _ => return (&mut self.history_store, None, former_payloads, &[]),
         };
-        (&mut upstream.recorder.store, Some(&upstream.replicated.sequencer), &[])
+        (&mut upstream.recorder.store, Some(&upstream.replicated.sequencer), Some(&upstream.exchange.store), &[])
     }
 
     fn get_ring_mut(&mut self) -> Option<&mut Ring> {

@@ -402,17 +402,37 @@ fn oldest_position_waits_only_for_holders_that_it_needs() {
     }
 }
 
-/// An expected failure for bug 2364. A suspended holder never applies the last items that list it.
-#[test]
-#[should_panic(expected = "gap: Some(Lost)")]
-fn history_survives_a_pause_of_a_whole_holder_group() {
-    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+/// Injects the fault of all followers for `duration`, while their messages are in flight.
+fn suspend_followers(cluster: &mut HistoryCluster, build_fault: fn(Vec<HostIndex>) -> Fault, duration: Duration) {
     cluster.simulation.get_workload_mut().mean_interval = MILLISECOND / 10;
     cluster.simulation.run_for(50 * MILLISECOND);
-    let pause = cluster.simulation.cluster.inject_fault(Fault::Pause(cluster.list_hosts(Role::Replica)));
+    let fault = cluster.simulation.cluster.inject_fault(build_fault(cluster.list_hosts(Role::Replica)));
     cluster.simulation.get_workload_mut().mean_interval = 5 * MILLISECOND;
-    cluster.simulation.run_for(600 * MILLISECOND);
-    cluster.simulation.cluster.heal_fault(pause);
+    cluster.simulation.run_for(duration);
+    cluster.simulation.cluster.heal_fault(fault);
     cluster.simulation.wait_until_formed();
+}
+
+/// Bug 2364. A suspended holder never applies the last items that list it.
+#[test]
+fn history_survives_a_pause_of_a_whole_holder_group() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    suspend_followers(&mut cluster, Fault::Pause, 600 * MILLISECOND);
     cluster.assert_complete_history(0);
+    cluster.simulation.finish_run();
+}
+
+/// Bug 2364. Some holders regain their role between the faults, and the restarts hand over what they have added.
+#[test]
+fn history_survives_repeated_suspensions_of_all_holders_and_a_rolling_restart() {
+    for (seed, duration) in [(1, 400 * MILLISECOND), (2, 4 * SECOND)] {
+        let mut cluster = HistoryCluster::start_default(Parameters { seed, ..build_follower_parameters() });
+        for build_fault in [Fault::Partition, Fault::Pause, Fault::Pause] {
+            suspend_followers(&mut cluster, build_fault, duration);
+            cluster.simulation.wait_until("the followers are complete", 60 * SECOND, has_all_replicas);
+        }
+        (0..18).for_each(|host| cluster.restart_gracefully(&[host]));
+        cluster.assert_complete_history(0);
+        cluster.simulation.finish_run();
+    }
 }

@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::descriptor::PayloadId;
 use crate::format::prefix_table::OwnedPrefix;
 
 /// A subset of the messages that one daemon stores together. A copy on another daemon keeps this name.
@@ -140,6 +142,24 @@ pub(crate) struct Offer {
     pub is_urgent: bool,
 }
 
+/// What a holder learns about a payload by applying its item.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MessagePosition {
+    pub position: u64,
+    /// That of the previous message of any shard.
+    pub previous_position: u64,
+    pub id: PayloadId,
+}
+
+/// Answers a [`HistoryMessage::PositionRequest`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PositionPage {
+    /// The requested one, without the positions that precede the sender's index.
+    pub span: Span,
+    /// The first messages of the shard in that span, each with its holders.
+    pub messages: Vec<(MessagePosition, SmallVec<[Slot; 8]>)>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum HistoryMessage {
     InventoryRequest {
@@ -153,4 +173,10 @@ pub(crate) enum HistoryMessage {
     /// The sender lacks a part of the span that this request names.
     Unavailable(RequestId),
     Offer(Offer),
+    /// From the former holder in `slot` to a ring member: asks for the messages in `span` that list it.
+    PositionRequest {
+        slot: Slot,
+        span: Span,
+    },
+    Positions(PositionPage),
 }

@@ -26,7 +26,7 @@ impl Participant {
         }
         let is_busy = self.replica.get_upstream().is_some_and(|upstream| upstream.has_unapplied_entries());
         let is_exiting = is_stopping && self.is_removed && !self.replica.is_awaiting_successor();
-        let ((store, sequencer, successors), ring) =
+        let ((store, sequencer, payloads, successors), ring) =
             (self.replica.get_history_store_mut(), self.delivery.ring.as_ref());
         let environment = Environment {
             members: ring.map_or(&[], |ring| &ring.members),
@@ -34,6 +34,7 @@ impl Participant {
             successors,
             ring_epoch: ring.map_or(0, |ring| ring.epoch),
             sequencer,
+            payloads,
             is_busy,
             is_available,
             is_stopping,

@@ -81,7 +81,8 @@ impl Checkpoints {
         self.ended_streams.get(&(upstream, daemon)).is_some_and(|&number| number >= self.get_matching_number(upstream))
     }
 
-    fn get_matching_number(&self, incarnation: u64) -> u64 {
+    /// Returns the last checkpoint for which the replica has reported this sequencer's digest, or 0.
+    pub fn get_matching_number(&self, incarnation: u64) -> u64 {
         self.matches.get(&incarnation).copied().unwrap_or(0)
     }
 
