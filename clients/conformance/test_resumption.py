@@ -209,6 +209,22 @@ def test_flush_and_close_resend_by_themselves(start_cluster, connect_client, com
     assert [observer.receive_payload() for _ in range(2)] == [b"resent", b"end"]
 
 
+def test_subscription_and_resent_messages_can_exceed_the_socket_buffer(start_cluster, connect_client):
+    cluster = start_cluster(3)
+    groups = [f"{index:0255}" for index in range(4000)]
+    client = open_resuming_client(connect_client, cluster.socket_paths[0], groups)
+    client.send(groups[-1:], b"first")
+    receive_until(client, b"first")
+    payloads = [bytes([index]) * 900_000 for index in range(2)]
+    with cluster.pause_daemons(1, 2):
+        for payload in payloads:
+            client.send(groups[:1], payload)
+        cluster.kill_daemon(0)
+    cluster.restart_daemon(0)
+    client.send(groups[-1:], b"last")
+    assert [payload for payload, _ in list_messages(receive_until(client, b"last"))] == [*payloads, b"last"]
+
+
 def test_own_messages_stay_ignored_in_a_replay(start_cluster, connect_client):
     cluster = start_cluster(3)
     client = open_resuming_client(connect_client, cluster.socket_paths[0], ["g"], receive_own_messages=False)
@@ -297,6 +313,17 @@ def test_denied_send_is_reported_once_across_a_crash(start_cluster, connect_clie
     client.send(["open/1"], b"")
     with pytest.raises(ClientError, match="send_denied"):
         client.flush()
+    client.flush()
+
+
+def test_denial_that_a_flush_has_reported_fails_no_flush_after_a_crash(start_cluster, connect_client):
+    cluster = start_cluster(3, '[[access]]\njoin = [""]\nsend = ["open/"]')
+    client = open_resuming_client(connect_client, cluster.socket_paths[0])
+    client.send(["secret"], b"")
+    with pytest.raises(ClientError, match="send_denied"):
+        client.flush()
+    cluster.restart_daemon(0)
+    client.send(["open/1"], b"")
     client.flush()
 
 

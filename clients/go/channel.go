@@ -50,6 +50,10 @@ type channel struct {
 	// isFrameIncomplete is whether the socket has a part of a request, whose caller must write the rest.
 	isFrameIncomplete bool
 	isWriteBlocked    bool
+	// isWriteClosed is whether the daemon accepts no more requests. Events can remain.
+	isWriteClosed bool
+	// hasJoined is whether the daemon has accepted a join or a subscription.
+	hasJoined bool
 	// The value of sentBytes after the application's last send, and at the last FLUSH.
 	lastSendBytes uint64
 	flushBytes    uint64
@@ -105,6 +109,8 @@ func (c *channel) writeRequest(r *request) error {
 	}
 	err := c.writeFrame(r)
 	if err == nil {
+		c.hasJoined = c.hasJoined || r.frame[lengthBytes] == joinFrame || r.frame[lengthBytes] == subscribeFrame
+		c.requestCount++
 		c.sentBytes += uint64(requestOverheadBytes + len(r.frame) - headerBytes)
 		return nil
 	}
@@ -140,8 +146,15 @@ func (c *channel) writeSmallRequest(frame []byte) error {
 	return err
 }
 
+func (c *channel) acceptsRequests() bool { return c.ending == nil && !c.isWriteClosed }
+
 // admitRequest applies the rules of flow control.
 func (c *channel) admitRequest(frameType byte) error {
+	if frameType == subscribeFrame || frameType == unsubscribeFrame {
+		if err := c.requireCapabilities(capabilitySubscriptions); err != nil {
+			return err
+		}
+	}
 	if time.Since(c.readAt) >= creditReadInterval || c.findRefusal(frameType) != nil {
 		c.readAhead()
 	}
@@ -176,6 +189,7 @@ func (c *channel) writeFrame(r *request) error {
 				c.recordProgress(time.Now())
 			}
 		case err == syscall.EPIPE || err == syscall.ECONNRESET:
+			c.isWriteClosed = true
 			return ErrClosing
 		case c.isWriteBlocked && r.writtenBytes == 0:
 			return errSendWindowFull

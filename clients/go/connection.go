@@ -20,6 +20,9 @@ func Connect(ctx context.Context, optionList ...Option) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.resumes {
+		return nil, newArgumentError("WithResume is true, which needs NewReconnectingConnection")
+	}
 	monitor := newMonitor()
 	channel, err := openChannel(ctx, &options, &monitor.notifier)
 	if err != nil {
@@ -56,12 +59,46 @@ func (c *Connection) TrySend(service Service, groups []string, payload []byte) e
 
 // Join requests membership of group, which starts with the connection's own join view. It does not wait for the view.
 func (c *Connection) Join(ctx context.Context, group string) error {
-	return c.changeMembership(ctx, joinFrame, group)
+	return c.changeMembership(ctx, Group(group), true)
 }
 
 // Leave requests the end of the membership of group, which ends with the connection's own leave view.
 func (c *Connection) Leave(ctx context.Context, group string) error {
-	return c.changeMembership(ctx, leaveFrame, group)
+	return c.changeMembership(ctx, Group(group), false)
+}
+
+// Subscribe joins the groups of targets and subscribes to its prefixes. It does not wait for the answers.
+//
+// With a start in the past, their messages since then precede the live events, and have IsReplayed. If some are
+// missing, [HistoryUnavailable] follows the gap-free ones. Such a call must precede every other join and subscription.
+func (c *Connection) Subscribe(ctx context.Context, start Start, targets ...Target) error {
+	if err := checkTargets(targets); err != nil {
+		return err
+	}
+	subscription := request{frame: encodeSubscribe(start, targets...)}
+	return c.monitor.runRequest(ctx, true, func() error {
+		if start != StartNow() && c.channel.hasJoined {
+			return newArgumentError("start is in the past, so the call must precede every other join")
+		}
+		err := c.channel.writeRequest(&subscription)
+		if err == nil && start.kind == startAfter {
+			c.channel.continuation = start
+		}
+		return err
+	})
+}
+
+// Unsubscribe requests the end of the subscription to prefix, which ends with [Unsubscribed].
+func (c *Connection) Unsubscribe(ctx context.Context, prefix Prefix) error {
+	return c.changeMembership(ctx, prefix, false)
+}
+
+// GetLastCursor returns the cursor of the last received message, view or [Progress], or before any, that of
+// [StartAfter]. A subscription after it continues this connection's messages with no gap and no overlap.
+func (c *Connection) GetLastCursor() (cursor Cursor, hasCursor bool) {
+	c.monitor.mutex.Lock()
+	defer c.monitor.mutex.Unlock()
+	return c.channel.continuation.getCursor()
 }
 
 // Receive waits for the next event.
@@ -115,11 +152,11 @@ func (c *Connection) sendMessage(
 	})
 }
 
-func (c *Connection) changeMembership(ctx context.Context, frameType byte, group string) error {
-	if err := checkJoinableGroup(group); err != nil {
+func (c *Connection) changeMembership(ctx context.Context, target Target, isJoin bool) error {
+	if err := checkTarget(target); err != nil {
 		return err
 	}
-	frame := encodeFrame(frameType, []byte(group))
+	frame := encodeChange(target, isJoin)
 	return c.monitor.runRequest(ctx, true, func() error { return c.channel.writeSmallRequest(frame) })
 }
 

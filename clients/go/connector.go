@@ -31,6 +31,9 @@ type attemptResult struct {
 
 func newConnector(o options, notifier *notifier) (connector, error) {
 	o.capabilities |= capabilityClaims | capabilityLeaseDenials
+	if o.resumes {
+		o.capabilities |= capabilityResending
+	}
 	if o.name == "" {
 		// The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
 		var randomBytes [8]byte

@@ -9,18 +9,24 @@ import (
 )
 
 const (
-	messageFrame     = 0x10
-	viewFrame        = 0x11
-	joinRefusedFrame = 0x12
-	noticeFrame      = 0x13
-	sendDeniedFrame  = 0x14
-	tailMarkerFrame  = 0x15
-	leaseDeniedFrame = 0x1c
-	welcomeFrame     = 0x20
-	rejectFrame      = 0x21
-	creditFrame      = 0x23
-	fragmentFrame    = 0x24
-	backlogFrame     = 0x25
+	messageFrame             = 0x10
+	viewFrame                = 0x11
+	joinRefusedFrame         = 0x12
+	noticeFrame              = 0x13
+	sendDeniedFrame          = 0x14
+	tailMarkerFrame          = 0x15
+	subscriptionFrame        = 0x16
+	subscriptionRefusedFrame = 0x17
+	replayedFrame            = 0x18
+	progressFrame            = 0x19
+	historyUnavailableFrame  = 0x1a
+	outcomeFrame             = 0x1b
+	leaseDeniedFrame         = 0x1c
+	welcomeFrame             = 0x20
+	rejectFrame              = 0x21
+	creditFrame              = 0x23
+	fragmentFrame            = 0x24
+	backlogFrame             = 0x25
 
 	// maxFrameLength is the largest length field on the socket.
 	maxFrameLength = 32769
@@ -108,6 +114,10 @@ func (r *fieldReader) readMembers(byteCount uint64) (members []Member) {
 	return members
 }
 
+func (r *fieldReader) readPrefix() Prefix {
+	return Prefix{Text: r.readName(), ShardIndex: r.readUint32(), ShardCount: r.readUint32()}
+}
+
 func (r *fieldReader) checkFields(frameType byte) error {
 	if r.isInvalid {
 		return newProtocolError("a frame of type %#02x has a missing or invalid field", frameType)
@@ -143,12 +153,27 @@ func (r *fieldReader) readView() *View {
 	return view
 }
 
+// outcome tells which requests of an earlier connection have had an effect.
+type outcome struct {
+	isKnown         bool
+	requestCount    uint64
+	deniedSendCount uint64
+}
+
 type welcome struct {
 	member            Member
 	generation        uint64
 	sendWindowBytes   uint64
 	receiveLimitBytes uint64
 	silenceTimeout    time.Duration
+	capabilities      uint32
+}
+
+func (w *welcome) requireCapabilities(capabilities uint32) error {
+	if w.capabilities&capabilities != capabilities {
+		return newArgumentError("the daemon has no subscriptions and no resumption: upgrade it to 0.3.0")
+	}
+	return nil
 }
 
 // decodeAnswer decodes the type and the body of the daemon's first frame.
@@ -163,7 +188,7 @@ func decodeAnswer(frameType byte, body []byte) (welcome, error) {
 		answer.silenceTimeout = time.Duration(reader.readUint32()) * time.Millisecond
 		answer.member.Name = reader.readName()
 		if hasGrant := len(reader.rest) > 0; hasGrant {
-			reader.readUint32()
+			answer.capabilities = reader.readUint32()
 			answer.generation = reader.readUint64()
 		}
 	case rejectFrame:

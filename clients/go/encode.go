@@ -17,11 +17,14 @@ const (
 )
 
 const (
-	helloFrame = 0x01
-	sendFrame  = 0x03
-	joinFrame  = 0x04
-	leaveFrame = 0x05
-	flushFrame = 0x06
+	helloFrame       = 0x01
+	sendFrame        = 0x03
+	joinFrame        = 0x04
+	leaveFrame       = 0x05
+	flushFrame       = 0x06
+	subscribeFrame   = 0x07
+	unsubscribeFrame = 0x08
+	predecessorFrame = 0x09
 
 	protocolVersion      = 1
 	socketTransport      = 0
@@ -38,10 +41,12 @@ const (
 	capabilityBacklogFile   = 1 << 4
 	capabilityTail          = 1 << 5
 	capabilityGrant         = 1 << 6
+	capabilitySubscriptions = 1 << 7
+	capabilityResending     = 1 << 8
 	capabilityLeaseDenials  = 1 << 9
 
 	plainCapabilities = capabilityDenials | capabilitySingleProcess | capabilityBacklog | capabilityBacklogFile |
-		capabilityTail | capabilityGrant
+		capabilityTail | capabilityGrant | capabilitySubscriptions
 )
 
 func appendHeader(output []byte, frameType byte, bodyBytes int) []byte {

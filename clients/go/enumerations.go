@@ -53,13 +53,15 @@ const (
 	RefusalDaemonBufferFull Refusal = iota
 	// RefusalSendWindowFull means that the connection's unordered requests fill its send window.
 	RefusalSendWindowFull
+	// RefusalReconnecting means that a resuming connection awaits its next connection, or the outcome of its sends.
+	RefusalReconnecting
 )
 
-var refusalNames = []string{"daemon_buffer_full", "send_window_full"}
+var refusalNames = []string{"daemon_buffer_full", "send_window_full", "reconnecting"}
 
 func (r Refusal) String() string { return formatEnumeration(refusalNames, uint8(r)) }
 
-// JoinRefusal is the reason of a [JoinRefused] event.
+// JoinRefusal is the reason of a [JoinRefused] or [SubscriptionRefused] event.
 type JoinRefusal uint8
 
 const (
@@ -74,6 +76,24 @@ const (
 var joinRefusalNames = []string{"membership_limit", "invalid_group_name", "access_denied"}
 
 func (j JoinRefusal) String() string { return formatEnumeration(joinRefusalNames, uint8(j)) }
+
+// HistoryGap is the reason of a [HistoryUnavailable] event.
+type HistoryGap uint8
+
+const (
+	// HistoryExpired means that the messages are older than the history's limits of time or memory.
+	HistoryExpired HistoryGap = iota
+	// HistoryLost means that every replica that held some of them has failed.
+	HistoryLost
+	// HistoryOtherGeneration means that the cursor is from another cluster, or from before a restart of this one.
+	HistoryOtherGeneration
+	// HistoryFuturePosition means that the cluster has not reached the cursor's position.
+	HistoryFuturePosition
+)
+
+var historyGapNames = []string{"expired", "lost", "other_generation", "future_position"}
+
+func (h HistoryGap) String() string { return formatEnumeration(historyGapNames, uint8(h)) }
 
 // NoticeReason is the reason of a [DisconnectedError].
 type NoticeReason uint8

@@ -31,6 +31,8 @@ var (
 	ErrDaemonSilent = errors.New("ordercast: the daemon gave no heartbeat for longer than removal_timeout")
 	// ErrProtocol means that the library has ended the connection, because it could not decode a frame.
 	ErrProtocol = errors.New("ordercast: the daemon sent an invalid frame")
+	// ErrOutcomeUnknown matches an [OutcomeUnknownError].
+	ErrOutcomeUnknown = errors.New("ordercast: the cluster does not know whether it has ordered some sends")
 	// ErrRejected matches a [RejectedError].
 	ErrRejected = errors.New("ordercast: the daemon rejected the connection")
 )
@@ -65,6 +67,16 @@ func (e *SendsDeniedError) Error() string {
 	return fmt.Sprintf("ordercast: the daemon's access rules have denied %d of the accepted sends", e.Count)
 }
 func (e *SendsDeniedError) Unwrap() error { return ErrSendDenied }
+
+// OutcomeUnknownError replaces the event [OutcomeUnknown] if a request comes first. That request was not accepted.
+type OutcomeUnknownError struct {
+	UnknownSends SendRange
+}
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("%v: ids %d to %d", ErrOutcomeUnknown, e.UnknownSends.Start, e.UnknownSends.End-1)
+}
+func (e *OutcomeUnknownError) Unwrap() error { return ErrOutcomeUnknown }
 
 // DisconnectedError is the daemon's notice. The events before it have no gap, up to any [TailMarker].
 type DisconnectedError struct {

@@ -7,7 +7,9 @@ import (
 )
 
 // Event is an item of a connection's stream: a *[Message], *[View], *[JoinRefused] or *[TailMarker].
-// A [ReconnectingConnection] adds *[Connected], *[ConnectionLost], *[ConnectFailed], *[Elected] and *[Deposed].
+// A subscription adds *[Subscribed], *[Unsubscribed], *[SubscriptionRefused], *[Progress] and *[HistoryUnavailable].
+// A [ReconnectingConnection] adds *[Connected], *[ConnectionLost], *[ConnectFailed], *[OutcomeUnknown], *[Elected] and
+// *[Deposed].
 // The application owns each event that it has received.
 type Event interface {
 	isEvent()
@@ -57,6 +59,8 @@ type Message struct {
 	Cursor  Cursor
 	Sender  Member
 	Service Service
+	// IsReplayed is whether the message comes from the history.
+	IsReplayed bool
 	// Groups has all destinations that the sender named.
 	Groups  []string
 	Payload []byte
@@ -94,13 +98,43 @@ type JoinRefused struct {
 // TailMarker ends the gap-free events, because the generation is lost. Only safe messages and the notice follow it.
 type TailMarker struct{}
 
+// Subscribed reports that the connection gets the messages of Prefix after Position.
+type Subscribed struct {
+	Position uint64
+	Prefix   Prefix
+}
+
+// Unsubscribed reports that the connection gets no message of Prefix after Position.
+type Unsubscribed struct {
+	Position uint64
+	Prefix   Prefix
+}
+
+// SubscriptionRefused reports that a subscription to Prefix had no effect.
+type SubscriptionRefused struct {
+	Prefix Prefix
+	Reason JoinRefusal
+}
+
+// Progress reports that the connection has had every event up to Cursor. It ends a replay, and advances the cursor of
+// idle groups.
+type Progress struct {
+	Cursor      Cursor
+	IsReplaying bool
+}
+
+// HistoryUnavailable ends a replay early: messages can be missing from here. The live events follow.
+type HistoryUnavailable struct {
+	Reason HistoryGap
+}
+
 // Connected reports a new connection. Each group starts again with the connection's own join view.
 type Connected struct {
 	Member Member
 }
 
 // ConnectionLost reports the end of a connection. The application misses each group's events from here until its next
-// own join view.
+// own join view. With [WithResume], it misses only views and direct messages, and UnknownSends is empty.
 type ConnectionLost struct {
 	Cause error
 	// UnknownSends has the sends of which a prefix is delivered. Every earlier send is ordered or denied.
@@ -110,6 +144,14 @@ type ConnectionLost struct {
 // SendRange has the ids of sends from Start up to, but not including, End.
 type SendRange struct {
 	Start, End uint64
+}
+
+func (r SendRange) isEmpty() bool { return r.Start == r.End }
+
+// OutcomeUnknown reports sends that a resuming connection does not resend, because the cluster does not know which of
+// them it has ordered. A prefix of them is delivered.
+type OutcomeUnknown struct {
+	UnknownSends SendRange
 }
 
 // ConnectFailed reports an attempt that failed for another reason than the previous one. The attempts continue.
@@ -129,12 +171,18 @@ type Deposed struct {
 	Token    uint64
 }
 
-func (*Message) isEvent()        {}
-func (*View) isEvent()           {}
-func (*JoinRefused) isEvent()    {}
-func (*TailMarker) isEvent()     {}
-func (*Connected) isEvent()      {}
-func (*ConnectionLost) isEvent() {}
-func (*ConnectFailed) isEvent()  {}
-func (*Elected) isEvent()        {}
-func (*Deposed) isEvent()        {}
+func (*Message) isEvent()             {}
+func (*View) isEvent()                {}
+func (*JoinRefused) isEvent()         {}
+func (*TailMarker) isEvent()          {}
+func (*Subscribed) isEvent()          {}
+func (*Unsubscribed) isEvent()        {}
+func (*SubscriptionRefused) isEvent() {}
+func (*Progress) isEvent()            {}
+func (*HistoryUnavailable) isEvent()  {}
+func (*OutcomeUnknown) isEvent()      {}
+func (*Connected) isEvent()           {}
+func (*ConnectionLost) isEvent()      {}
+func (*ConnectFailed) isEvent()       {}
+func (*Elected) isEvent()             {}
+func (*Deposed) isEvent()             {}

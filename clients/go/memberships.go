@@ -10,16 +10,17 @@ const (
 )
 
 // memberships has the groups of a reconnecting connection, and paces its repeated joins. It does no I/O.
+// A prefix counts as a group, and its Subscribed and Unsubscribed events as the own views.
 type memberships struct {
 	// joinIndices has the index of each group among the application's joins, whose order each connection repeats.
-	joinIndices map[string]uint64
+	joinIndices map[Target]uint64
 	joinCount   uint64
 	// refusedGroups have a refusal that can belong to the latest join or to an earlier one.
-	refusedGroups map[string]bool
+	refusedGroups map[Target]bool
 	// pendingJoins are the groups that the current connection has yet to join.
-	pendingJoins []string
+	pendingJoins []Target
 	// unanswered counts the accepted joins whose view or refusal the application has not received.
-	unanswered  map[string]joinCounts
+	unanswered  map[Target]joinCounts
 	joinWindow  int
 	isRejoining bool
 }
@@ -31,31 +32,31 @@ type joinCounts struct {
 }
 
 func newMemberships() memberships {
-	m := memberships{joinIndices: map[string]uint64{}, joinWindow: maxJoinWindow}
+	m := memberships{joinIndices: map[Target]uint64{}, joinWindow: maxJoinWindow}
 	m.startRejoin()
 	return m
 }
 
 func (m *memberships) startRejoin() {
-	groups := make([]string, 0, len(m.joinIndices))
+	groups := make([]Target, 0, len(m.joinIndices))
 	for group := range m.joinIndices {
 		groups = append(groups, group)
 	}
 	sort.Slice(groups, func(i, j int) bool { return m.joinIndices[groups[i]] < m.joinIndices[groups[j]] })
 	m.pendingJoins = groups
 	m.isRejoining = len(groups) > 0
-	m.unanswered = map[string]joinCounts{}
-	m.refusedGroups = map[string]bool{}
+	m.unanswered = map[Target]joinCounts{}
+	m.refusedGroups = map[Target]bool{}
 }
 
 // isJoined returns whether the application's latest request for group is a join that is not known to be refused.
-func (m *memberships) isJoined(group string) bool {
+func (m *memberships) isJoined(group Target) bool {
 	_, isListed := m.joinIndices[group]
 	return isListed && !m.refusedGroups[group]
 }
 
 // recordChange records a join or leave of the application, which no earlier refusal may undo.
-func (m *memberships) recordChange(group string, isJoin bool) {
+func (m *memberships) recordChange(group Target, isJoin bool) {
 	delete(m.refusedGroups, group)
 	if _, isListed := m.joinIndices[group]; !isJoin {
 		delete(m.joinIndices, group)
@@ -80,7 +81,7 @@ func (m *memberships) isJoinDue(isBeforeRequest bool) bool {
 }
 
 // recordJoin records a join that the current connection has accepted, or has failed to accept because it has ended.
-func (m *memberships) recordJoin(group string) {
+func (m *memberships) recordJoin(group Target) {
 	counts := m.unanswered[group]
 	counts.totalCount++
 	if m.refusedGroups[group] {
@@ -92,36 +93,58 @@ func (m *memberships) recordJoin(group string) {
 // isSupersededView returns whether view is an own join view that a leave and another join follow. It requires an
 // earlier handleEvent.
 func (m *memberships) isSupersededView(view *View) bool {
-	counts := m.unanswered[view.Group]
+	counts := m.unanswered[Group(view.Group)]
 	return len(view.Snapshot) > 0 && counts.totalCount > counts.repeatedCount
 }
 
-// handleEvent returns a group that is no longer joined because its latest join was refused, or "".
-func (m *memberships) handleEvent(event Event, ownID uint64) string {
-	var group string
+// handleEvent returns a group that the connection has left or was refused and has no unanswered join of, or nil.
+// isRefused is whether it is no longer joined, because its latest join was refused.
+func (m *memberships) handleEvent(event Event, ownID uint64) (group Target, isRefused bool) {
 	switch event := event.(type) {
 	case *JoinRefused:
-		group = event.Group
-		m.recordAnswer(group)
-		if _, isListed := m.joinIndices[group]; isListed {
-			m.refusedGroups[group] = true
-		}
+		group = Group(event.Group)
+		m.recordRefusal(group)
+	case *SubscriptionRefused:
+		group = event.Prefix
+		m.recordRefusal(group)
+	case *Subscribed:
+		m.recordAnswer(event.Prefix)
+	case *Unsubscribed:
+		group = event.Prefix
 	case *View:
 		if len(event.Snapshot) > 0 {
-			m.recordAnswer(event.Group)
+			m.recordAnswer(Group(event.Group))
 		} else if event.Cause == CauseLeave && containsMember(event.Changed, ownID) {
 			// A refusal can overtake the views of an earlier join and leave.
-			group = event.Group
+			group = Group(event.Group)
 		}
 	}
-	if _, isUnanswered := m.unanswered[group]; isUnanswered || !m.refusedGroups[group] {
-		return ""
+	if _, isUnanswered := m.unanswered[group]; isUnanswered {
+		return nil, false
 	}
-	m.recordChange(group, false)
-	return group
+	if isRefused = m.refusedGroups[group]; isRefused {
+		m.recordChange(group, false)
+	}
+	return group, isRefused
 }
 
-func (m *memberships) recordAnswer(group string) {
+func (m *memberships) hasPrefix() bool {
+	for target := range m.joinIndices {
+		if _, isPrefix := target.(Prefix); isPrefix {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *memberships) recordRefusal(group Target) {
+	m.recordAnswer(group)
+	if _, isListed := m.joinIndices[group]; isListed {
+		m.refusedGroups[group] = true
+	}
+}
+
+func (m *memberships) recordAnswer(group Target) {
 	if counts := m.unanswered[group]; counts.totalCount > 1 {
 		counts.totalCount--
 		m.unanswered[group] = counts

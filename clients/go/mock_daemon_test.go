@@ -30,7 +30,7 @@ type mockPeer struct {
 func startMockDaemon(t *testing.T, sendWindowBytes uint64, silenceTimeout time.Duration) *mockDaemon {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
-	answer := welcome{Member{ConnectionID: 1, Name: "c@mock"}, 7, sendWindowBytes, 4096, silenceTimeout}
+	answer := welcome{Member{ConnectionID: 1, Name: "c@mock"}, 7, sendWindowBytes, 4096, silenceTimeout, ^uint32(0)}
 	daemon := &mockDaemon{t, ctx, filepath.Join(t.TempDir(), "s"), answer, make(chan *mockPeer, 16)}
 	listener, err := net.Listen("unix", daemon.socketPath)
 	requireError(t, err, nil)
@@ -82,7 +82,7 @@ func encodeWelcome(answer welcome) []byte {
 	body = binary.LittleEndian.AppendUint32(body, uint32(answer.sendWindowBytes))
 	body = binary.LittleEndian.AppendUint32(body, uint32(answer.receiveLimitBytes))
 	body = binary.LittleEndian.AppendUint32(body, uint32(answer.silenceTimeout.Milliseconds()))
-	body = binary.LittleEndian.AppendUint32(appendName(body, answer.member.Name), plainCapabilities)
+	body = binary.LittleEndian.AppendUint32(appendName(body, answer.member.Name), answer.capabilities)
 	return encodeFrame(welcomeFrame, binary.LittleEndian.AppendUint64(body, answer.generation))
 }
 

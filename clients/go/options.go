@@ -17,6 +17,7 @@ type options struct {
 	receiveLimitBytes   uint32
 	receivesOwnMessages bool
 	tracksViews         bool
+	resumes             bool
 	connectTimeout      time.Duration
 	capabilities        uint32
 }
@@ -70,6 +71,18 @@ func WithOwnMessages(isEnabled bool) Option {
 func WithViewTracking(isEnabled bool) Option {
 	return func(o *options) error {
 		o.tracksViews = isEnabled
+		return nil
+	}
+}
+
+// WithResume sets whether a [ReconnectingConnection] replays the messages that it has missed, and resends exactly once
+// those that were not ordered. The default is false.
+//
+// With it, Send, Flush and Close connect too, so a program need not receive. Nothing resends in the background: call
+// Flush before a long pause. Only [HistoryUnavailable] and [OutcomeUnknown] report a loss.
+func WithResume(isEnabled bool) Option {
+	return func(o *options) error {
+		o.resumes = isEnabled
 		return nil
 	}
 }

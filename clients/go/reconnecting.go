@@ -9,8 +9,10 @@ import (
 // One poll consumes at most this many events of elections, so that its caller can check the context.
 const maxConsumedEventCount = 4096
 
-// ReconnectingConnection reconnects and rejoins its groups during its Receive calls. It never resends a message, and it
-// accepts no send from the end of a connection until Receive has returned the next [Connected]. It must be closed.
+// ReconnectingConnection reconnects and rejoins its groups during its Receive calls. It must be closed.
+//
+// Without [WithResume], it never resends a message, and it accepts no send from the end of a connection until Receive
+// has returned the next [Connected].
 type ReconnectingConnection struct {
 	monitor *monitor
 	// channel is nil without a connection. Stores require the monitor's mutex, which also guards the later fields.
@@ -26,10 +28,9 @@ type ReconnectingConnection struct {
 	hasUnsentChange bool
 	// hasReportedEnd is whether a call has failed with ErrNotConnected since the last connection was opened.
 	hasReportedEnd bool
-	nextSendID     uint64
-	// unconfirmedOffsets has the channel's sentBytes after each of the latest sends that is not known to be ordered.
-	// The send window bounds their number.
-	unconfirmedOffsets []uint64
+	sends          sendLog
+	// resumer is nil without WithResume.
+	resumer *resumer
 }
 
 // NewReconnectingConnection returns at once, without a connection. The daemon need not be running.
@@ -43,6 +44,10 @@ func NewReconnectingConnection(optionList ...Option) (*ReconnectingConnection, e
 		return nil, err
 	}
 	c.elections = newElections(&c.monitor.notifier, c.queueEvent)
+	if options.resumes {
+		c.sends.keepsFrames = true
+		c.resumer = &resumer{resumption: resumption{unansweredLeaves: map[Target]uint64{}}}
+	}
 	return c, nil
 }
 
@@ -56,6 +61,16 @@ func (c *ReconnectingConnection) GetMembers(group string) []Member {
 	return nil
 }
 
+// GetLastCursor is like [Connection.GetLastCursor]. With [WithResume], the cursor outlasts each connection.
+func (c *ReconnectingConnection) GetLastCursor() (cursor Cursor, hasCursor bool) {
+	c.monitor.mutex.Lock()
+	defer c.monitor.mutex.Unlock()
+	if c.resumer != nil && len(c.resumer.readAhead.entries) > 0 {
+		return c.resumer.readAhead.entries[0].continuation.getCursor()
+	}
+	return c.getContinuation().getCursor()
+}
+
 // Receive waits for the next event. The end of a connection is the event [ConnectionLost], and no error.
 //
 // It returns a *[SendDeniedError] for each denied message, an election's included, and [ErrInvalidArgument] for each
@@ -63,29 +78,47 @@ func (c *ReconnectingConnection) GetMembers(group string) []Member {
 // *[SendsDeniedError] for the denials that the end of the connection has discarded. Receive can be called again after
 // each of those. A *[RejectedError] is a rejection that no retry can resolve.
 func (c *ReconnectingConnection) Receive(ctx context.Context) (Event, error) {
+	if c.resumer != nil {
+		return c.monitor.receiveEvent(ctx, c.pollResumingEvent)
+	}
 	return c.monitor.receiveEvent(ctx, c.pollEvent)
 }
 
 // Close is like [Connection.Close], for the sends that no received [ConnectionLost] has listed. It ends every term.
 // [ErrNotConnected] also counts as a report of the connection's end.
+//
+// With [WithResume], it reconnects and resends until every send is ordered, or ctx is done.
 func (c *ReconnectingConnection) Close(ctx context.Context) error {
 	c.monitor.mutex.Lock()
 	defer c.monitor.mutex.Unlock()
 	if err := c.monitor.startClose(); err != nil {
 		return err
 	}
-	c.connector.stopAttempt()
 	c.elections.withdrawCandidacies()
+	if c.resumer != nil {
+		return c.closeResuming(ctx)
+	}
+	c.connector.stopAttempt()
 	if channel := c.channel.Load(); channel != nil {
 		return c.monitor.closeChannel(ctx, channel, c.hasReportedEnd)
 	}
 	for _, event := range c.ownEvents {
 		loss, isLoss := event.(*ConnectionLost)
-		if isLoss && loss.UnknownSends.Start < loss.UnknownSends.End && !c.hasReportedEnd {
+		if isLoss && !loss.UnknownSends.isEmpty() && !c.hasReportedEnd {
 			return loss.Cause
 		}
 	}
 	return nil
+}
+
+// getContinuation returns the start after the events that pollEvent has returned.
+func (c *ReconnectingConnection) getContinuation() Start {
+	if channel := c.channel.Load(); channel != nil && channel.continuation.kind == startAfter {
+		return channel.continuation
+	} else if c.resumer != nil {
+		return c.resumer.start
+	}
+	return StartNow()
 }
 
 func (c *ReconnectingConnection) queueEvent(event Event) {
@@ -138,9 +171,15 @@ func (c *ReconnectingConnection) pollEvent() (Event, error) {
 func (c *ReconnectingConnection) handleEvent(channel *channel, event Event) bool {
 	ownID := channel.member.ConnectionID
 	if message, isMessage := event.(*Message); isMessage {
-		return !c.elections.handleMessage(message, ownID)
+		return !(c.resumer != nil && c.resumer.isIgnoredMessage(message)) && !c.elections.handleMessage(message, ownID)
 	}
-	c.elections.removeElection(c.memberships.handleEvent(event, ownID))
+	removedTarget, isRefused := c.memberships.handleEvent(event, ownID)
+	if group, isGroup := removedTarget.(Group); isGroup && isRefused {
+		c.elections.removeElection(string(group))
+	}
+	if c.resumer != nil {
+		delete(c.resumer.unansweredLeaves, removedTarget)
+	}
 	_ = c.submitPendingJoins(channel, false)
 	view, isView := event.(*View)
 	return !isView || !c.elections.handleView(view, ownID, c.memberships.isSupersededView(view))
@@ -152,21 +191,29 @@ func (c *ReconnectingConnection) recordLoss(channel *channel) error {
 	if errors.As(channel.ending, &notice) && notice.Reason == NoticeSlowReader {
 		c.memberships.handleOverflow()
 	}
-	c.discardConfirmedOffsets(channel)
-	unknownSends := SendRange{c.nextSendID - uint64(len(c.unconfirmedOffsets)), c.nextSendID}
-	c.unconfirmedOffsets = nil
+	// The daemon counts a denial before it confirms the send, so this covers every confirmed send.
+	err := channel.checkDenials(channel.reportedDenialCount)
+	if c.resumer != nil {
+		c.resumer.formerDenialCount += channel.reportedDenialCount
+		c.resumer.handleEnd(channel, len(c.memberships.joinIndices) > 0, c.connector.options.receivesOwnMessages)
+	}
 	c.elections.withdrawCandidacies()
-	c.queueEvent(&ConnectionLost{channel.ending, unknownSends})
+	c.queueEvent(&ConnectionLost{channel.ending, c.sends.handleEnd(&channel.session)})
 	c.channel.Store(nil)
 	c.connector.scheduleAttempt()
-	// The daemon counts a denial before it confirms the send, so this covers every send before unknownSends.
-	return channel.checkDenials(channel.reportedDenialCount)
+	return err
 }
 
 func (c *ReconnectingConnection) pollConnector() (Event, error) {
 	channel, err := c.connector.pollAttempt()
 	if err == errPending {
 		return nil, err
+	}
+	if err == nil {
+		if err = c.checkChannel(channel); err != nil {
+			channel.endConnection(err)
+			c.connector.scheduleAttempt()
+		}
 	}
 	if err != nil {
 		return c.reportFailure(err)
@@ -176,13 +223,34 @@ func (c *ReconnectingConnection) pollConnector() (Event, error) {
 	c.hasUnsentChange = false
 	c.hasReportedEnd = false
 	c.memberships.startRejoin()
+	if c.monitor.isClosed {
+		channel.discardEntries()
+	}
+	if c.resumer != nil {
+		// It must hold the decoded events of an ended connection, and the rest in its socket.
+		c.resumer.readAhead.maxEventBytes = 2 * channel.receiveLimitBytes
+		c.resumer.openConnection(&c.memberships, &c.sends)
+	}
 	_ = c.submitPendingJoins(channel, false)
 	return &Connected{channel.member}, nil
 }
 
+// checkChannel returns why a new connection cannot serve this client, or nil.
+func (c *ReconnectingConnection) checkChannel(channel *channel) error {
+	if c.resumer == nil && !c.memberships.hasPrefix() {
+		return nil
+	}
+	err := channel.requireCapabilities(c.connector.options.capabilities & (capabilitySubscriptions | capabilityResending))
+	if err == nil && c.resumer != nil && channel.generation == 0 {
+		// The notice follows. No successor could learn the outcome of a send that preceded it.
+		return &DisconnectedError{NoticeNoQuorum}
+	}
+	return err
+}
+
 func (c *ReconnectingConnection) reportFailure(cause error) (Event, error) {
 	var rejection *RejectedError
-	if errors.As(cause, &rejection) &&
+	if errors.Is(cause, ErrInvalidArgument) || errors.As(cause, &rejection) &&
 		(rejection.Reason == RejectUnsupportedVersion || rejection.Reason == RejectInvalidName) {
 		return nil, cause
 	}

@@ -33,6 +33,13 @@ type session struct {
 	isDiscarding bool
 	names        nameCache
 
+	// continuation is after the cursor of the last received event, if there is one.
+	continuation  Start
+	hasTailMarker bool
+	// outcome is the answer to PREDECESSOR, until it is applied. It passes the queued events.
+	outcome *outcome
+
+	requestCount   uint64
 	sentBytes      uint64
 	confirmedBytes uint64
 	isDaemonFull   bool
@@ -86,6 +93,14 @@ func (s *session) handleFrame(frameType byte, body []byte) error {
 		if reason := NoticeReason(reader.readEnumeration(len(noticeReasonNames))); !reader.isInvalid {
 			return &DisconnectedError{reason}
 		}
+	case outcomeFrame:
+		result := outcome{isKnown: len(body) > 0}
+		if result.isKnown {
+			result.requestCount, result.deniedSendCount = reader.readUint64(), reader.readUint64()
+		}
+		if !reader.isInvalid {
+			s.outcome = &result
+		}
 	case fragmentFrame:
 		return s.handleFragment(body)
 	default:
@@ -123,8 +138,9 @@ func (s *session) handleEvent(frameType byte, body []byte, ownedFrame []byte) er
 	reader := fieldReader{rest: body, names: &s.names}
 	next := entry{frameBytes: uint64(headerBytes + len(body))}
 	switch frameType {
-	case messageFrame:
+	case messageFrame, replayedFrame:
 		message := reader.readMessage(s.generation)
+		message.IsReplayed = frameType == replayedFrame
 		message.frame = ownedFrame
 		if ownedFrame == nil {
 			payload := make([]byte, len(reader.rest))
@@ -139,6 +155,19 @@ func (s *session) handleEvent(frameType byte, body []byte, ownedFrame []byte) er
 		next.event = &JoinRefused{string(reader.rest), reason}
 	case tailMarkerFrame:
 		next.event = &TailMarker{}
+	case subscriptionFrame:
+		if position, isSubscribed := reader.readUint64(), reader.readBool(); isSubscribed {
+			next.event = &Subscribed{position, reader.readPrefix()}
+		} else {
+			next.event = &Unsubscribed{position, reader.readPrefix()}
+		}
+	case subscriptionRefusedFrame:
+		reason := JoinRefusal(reader.readEnumeration(len(joinRefusalNames)))
+		next.event = &SubscriptionRefused{reader.readPrefix(), reason}
+	case progressFrame:
+		next.event = &Progress{Cursor{s.generation, reader.readUint64()}, reader.readBool()}
+	case historyUnavailableFrame:
+		next.event = &HistoryUnavailable{HistoryGap(reader.readEnumeration(len(historyGapNames)))}
 	case sendDeniedFrame:
 		sendIndex := reader.readUint64()
 		next.denial = &SendDeniedError{sendIndex, string(reader.rest)}
@@ -185,7 +214,25 @@ func (s *session) takeEntry() entry {
 			s.reportedDenialCount = s.receivedDenialCount
 		}
 	}
+	s.advanceCursor(first.event)
 	return first
+}
+
+// advanceCursor ignores Subscribed, whose position can precede the report of a gap.
+func (s *session) advanceCursor(event Event) {
+	if s.hasTailMarker {
+		return
+	}
+	switch event := event.(type) {
+	case *Message:
+		s.continuation = StartAfter(event.Cursor)
+	case *View:
+		s.continuation = StartAfter(event.Cursor)
+	case *Progress:
+		s.continuation = StartAfter(event.Cursor)
+	case *TailMarker:
+		s.hasTailMarker = true
+	}
 }
 
 // discardEntries discards the queued and all later entries. Their denials stay unreported.

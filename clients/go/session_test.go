@@ -53,7 +53,7 @@ func TestEventsMatchTheSpecificationAtEverySplit(t *testing.T) {
 		requireError(t, err, nil)
 		copy(buffer, make([]byte, len(buffer)))
 		requireEqual(t, s.takeEntry().event, &View{Cursor{7, 8}, CauseJoin, "g", members, members})
-		requireEqual(t, s.takeEntry().event, &Message{Cursor{7, 10}, members[0], Agreed, testGroups, []byte("hi"), nil})
+		requireEqual(t, s.takeEntry().event, &Message{Cursor{7, 10}, members[0], Agreed, false, testGroups, []byte("hi"), nil})
 		requireEqual(t, []uint64{s.confirmedBytes, s.queuedBytes}, []uint64{263, 0})
 	}
 }

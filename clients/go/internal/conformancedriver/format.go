@@ -20,6 +20,7 @@ var errorNames = map[error]string{
 	ordercast.ErrDisconnected:    "disconnected",
 	ordercast.ErrDaemonLost:      "daemon_lost",
 	ordercast.ErrDaemonSilent:    "daemon_silent",
+	ordercast.ErrOutcomeUnknown:  "outcome_unknown",
 	ordercast.ErrRejected:        "rejected",
 }
 
@@ -32,6 +33,8 @@ func formatError(err error) object {
 		reply["reason"] = err.Reason.String()
 	case *ordercast.DisconnectedError:
 		reply["reason"] = err.Reason.String()
+	case *ordercast.OutcomeUnknownError:
+		reply["reason"] = listSendIDs(err.UnknownSends)
 	case *ordercast.RejectedError:
 		reply["reason"] = err.Reason.String()
 	}
@@ -41,6 +44,18 @@ func formatError(err error) object {
 		}
 	}
 	return reply
+}
+
+func listSendIDs(sends ordercast.SendRange) []uint64 {
+	sendIDs := []uint64{}
+	for id := sends.Start; id < sends.End; id++ {
+		sendIDs = append(sendIDs, id)
+	}
+	return sendIDs
+}
+
+func formatPrefix(prefix ordercast.Prefix) object {
+	return object{"prefix": prefix.Text, "shard_index": prefix.ShardIndex, "shard_count": prefix.ShardCount}
 }
 
 func formatMember(member ordercast.Member) object {
@@ -64,13 +79,14 @@ func formatEvent(event ordercast.Event) object {
 	switch event := event.(type) {
 	case *ordercast.Message:
 		return object{
-			"type":     "message",
-			"position": event.Cursor.Position,
-			"cursor":   event.Cursor.String(),
-			"sender":   formatMember(event.Sender),
-			"service":  event.Service.String(),
-			"groups":   event.Groups,
-			"payload":  hex.EncodeToString(event.Payload),
+			"type":        "message",
+			"position":    event.Cursor.Position,
+			"cursor":      event.Cursor.String(),
+			"sender":      formatMember(event.Sender),
+			"service":     event.Service.String(),
+			"groups":      event.Groups,
+			"payload":     hex.EncodeToString(event.Payload),
+			"is_replayed": event.IsReplayed,
 		}
 	case *ordercast.View:
 		return object{
@@ -87,13 +103,22 @@ func formatEvent(event ordercast.Event) object {
 		return object{"type": "join_refused", "group": event.Group, "reason": event.Reason.String()}
 	case *ordercast.TailMarker:
 		return object{"type": "tail_marker"}
+	case *ordercast.Subscribed:
+		return object{"type": "subscribed", "position": event.Position, "prefix": formatPrefix(event.Prefix)}
+	case *ordercast.Unsubscribed:
+		return object{"type": "unsubscribed", "position": event.Position, "prefix": formatPrefix(event.Prefix)}
+	case *ordercast.SubscriptionRefused:
+		return object{"type": "subscription_refused", "prefix": formatPrefix(event.Prefix), "reason": event.Reason.String()}
+	case *ordercast.Progress:
+		return object{"type": "progress", "cursor": event.Cursor.String(), "is_replaying": event.IsReplaying}
+	case *ordercast.HistoryUnavailable:
+		return object{"type": "history_unavailable", "reason": event.Reason.String()}
+	case *ordercast.OutcomeUnknown:
+		return object{"type": "outcome_unknown", "unknown_sends": listSendIDs(event.UnknownSends)}
 	case *ordercast.Connected:
 		return object{"type": "connected", "member": formatMember(event.Member)}
 	case *ordercast.ConnectionLost:
-		sendIDs := []uint64{}
-		for id := event.UnknownSends.Start; id < event.UnknownSends.End; id++ {
-			sendIDs = append(sendIDs, id)
-		}
+		sendIDs := listSendIDs(event.UnknownSends)
 		return object{"type": "connection_lost", "cause": formatError(event.Cause), "unknown_sends": sendIDs}
 	case *ordercast.ConnectFailed:
 		return object{"type": "connect_failed", "cause": formatError(event.Cause)}

@@ -26,6 +26,29 @@ type command struct {
 	Service            string
 	Timeout            *float64
 	Lease              float64
+	Resume             bool
+	Start              string
+	Targets            []target
+	Prefix             target
+}
+
+// target is a group's name, or a prefix object.
+type target struct{ ordercast.Target }
+
+func (t *target) UnmarshalJSON(text []byte) error {
+	var group ordercast.Group
+	if json.Unmarshal(text, &group) == nil {
+		t.Target = group
+		return nil
+	}
+	var prefix struct {
+		Prefix     string
+		ShardIndex uint32 `json:"shard_index"`
+		ShardCount uint32 `json:"shard_count"`
+	}
+	err := json.Unmarshal(text, &prefix)
+	t.Target = ordercast.NewPrefix(prefix.Prefix).WithShard(prefix.ShardIndex, prefix.ShardCount)
+	return err
 }
 
 // commonMethods are those that both connection types have.
@@ -36,6 +59,9 @@ type commonMethods interface {
 	Close(context.Context) error
 	Receive(context.Context) (ordercast.Event, error)
 	GetMembers(string) []ordercast.Member
+	Subscribe(context.Context, ordercast.Start, ...ordercast.Target) error
+	Unsubscribe(context.Context, ordercast.Prefix) error
+	GetLastCursor() (ordercast.Cursor, bool)
 }
 
 type driver struct {
@@ -54,7 +80,7 @@ func (c *command) listOptions() []ordercast.Option {
 	if c.ReceiveLimitBytes != nil {
 		options = append(options, ordercast.WithReceiveLimitBytes(*c.ReceiveLimitBytes))
 	}
-	return options
+	return append(options, ordercast.WithResume(c.Resume))
 }
 
 func (d *driver) sendMessage(ctx context.Context, c *command) (any, error) {
@@ -74,8 +100,28 @@ func (d *driver) sendMessage(ctx context.Context, c *command) (any, error) {
 	}
 }
 
+func (d *driver) subscribeToTargets(ctx context.Context, c *command) error {
+	start, isKeyword := map[string]ordercast.Start{"now": ordercast.StartNow(), "oldest": ordercast.StartOldest()}[c.Start]
+	if !isKeyword {
+		cursor, err := ordercast.ParseCursor(c.Start)
+		if err != nil {
+			return err
+		}
+		start = ordercast.StartAfter(cursor)
+	}
+	var targets []ordercast.Target
+	for _, target := range c.Targets {
+		targets = append(targets, target.Target)
+	}
+	return d.connection.Subscribe(ctx, start, targets...)
+}
+
 func (d *driver) runCommand(c *command) (result any, err error) {
 	ctx := context.Background()
+	if c.Command == "receive" && *c.Timeout == 0 {
+		// With a context that is already done, Receive does not even return a queued event.
+		*c.Timeout = 0.02
+	}
 	if c.Timeout != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, convertSeconds(*c.Timeout))
@@ -98,6 +144,15 @@ func (d *driver) runCommand(c *command) (result any, err error) {
 		return nil, d.connection.Join(ctx, c.Group)
 	case "leave":
 		return nil, d.connection.Leave(ctx, c.Group)
+	case "subscribe":
+		return nil, d.subscribeToTargets(ctx, c)
+	case "unsubscribe":
+		return nil, d.connection.Unsubscribe(ctx, c.Prefix.Target.(ordercast.Prefix))
+	case "get_last_cursor":
+		if cursor, hasCursor := d.connection.GetLastCursor(); hasCursor {
+			return cursor.String(), nil
+		}
+		return nil, nil
 	case "flush":
 		return nil, d.connection.Flush(ctx)
 	case "close":

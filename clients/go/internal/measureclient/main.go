@@ -1,6 +1,6 @@
 // Command measureclient times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
 //
-// Usage: measureclient SOCKET_PATH go round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
+// Usage: measureclient SOCKET_PATH go round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT [resume]
 package main
 
 import (
@@ -28,25 +28,65 @@ func requireResult[T any](result T, err error) T {
 	return result
 }
 
-func main() {
-	if len(os.Args) != 7 {
-		log.Fatalf("there are %d arguments, expected 6", len(os.Args)-1)
+// client has the methods of a plain connection.
+type client interface {
+	Send(context.Context, ordercast.Service, []string, []byte) error
+	Join(context.Context, string) error
+	Receive(context.Context) (ordercast.Event, error)
+	Close(context.Context) error
+}
+
+type resumingClient struct {
+	*ordercast.ReconnectingConnection
+}
+
+func (c resumingClient) Send(ctx context.Context, service ordercast.Service, groups []string, payload []byte) error {
+	_, err := c.ReconnectingConnection.Send(ctx, service, groups, payload)
+	return err
+}
+
+func connectClient(ctx context.Context) client {
+	options := []ordercast.Option{ordercast.WithSocketPath(os.Args[1]), ordercast.WithReceiveLimitBytes(64 << 20)}
+	if len(os.Args) == 7 {
+		return requireResult(ordercast.Connect(ctx, options...))
 	}
-	socketOption, operation, groups := ordercast.WithSocketPath(os.Args[1]), os.Args[3], []string{group}
+	connection := requireResult(ordercast.NewReconnectingConnection(append(options, ordercast.WithResume(true))...))
+	requireResult(connection.Receive(ctx))
+	return resumingClient{connection}
+}
+
+// discardEvent receives one message or view. The other libraries' programs also free each event.
+func discardEvent(ctx context.Context, connection client) {
+	for {
+		switch event := requireResult(connection.Receive(ctx)).(type) {
+		case *ordercast.Message:
+			event.Release()
+			return
+		case *ordercast.View:
+			return
+		}
+	}
+}
+
+func main() {
+	if len(os.Args) != 7 && len(os.Args) != 8 {
+		log.Fatalf("there are %d arguments, expected 6 or 7", len(os.Args)-1)
+	}
+	operation, groups := os.Args[3], []string{group}
 	service := map[string]ordercast.Service{"AGREED": ordercast.Agreed, "SAFE": ordercast.Safe}[os.Args[4]]
 	payload := bytes.Repeat([]byte("x"), requireResult(strconv.Atoi(os.Args[5])))
 	count := requireResult(strconv.Atoi(os.Args[6]))
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 
-	connection := requireResult(ordercast.Connect(ctx, socketOption, ordercast.WithReceiveLimitBytes(64<<20)))
+	connection := connectClient(ctx)
 	if operation == "round-trip" || operation == "receive" {
 		requireSuccess(connection.Join(ctx, group))
-		requireResult(connection.Receive(ctx))
+		discardEvent(ctx, connection)
 	}
 	start := time.Now()
 	if operation == "send" || operation == "receive" {
-		sender := requireResult(ordercast.Connect(ctx, socketOption))
+		sender := connectClient(ctx)
 		for index := 0; index < count; index++ {
 			requireSuccess(sender.Send(ctx, service, groups, payload))
 		}
@@ -62,10 +102,7 @@ func main() {
 		if operation == "round-trip" {
 			requireSuccess(connection.Send(ctx, service, groups, payload))
 		}
-		// The other libraries' programs also free each event.
-		if message, isMessage := requireResult(connection.Receive(ctx)).(*ordercast.Message); isMessage {
-			message.Release()
-		}
+		discardEvent(ctx, connection)
 	}
 	fmt.Println(time.Since(start).Seconds())
 	requireSuccess(connection.Close(ctx))

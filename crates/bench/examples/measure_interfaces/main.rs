@@ -31,6 +31,9 @@ struct Args {
     /// An interpreter that can import `ordercast`
     #[arg(long, default_value = "python3")]
     python: PathBuf,
+    /// Use reconnecting connections with the option `resume` in C, Go, Java and TypeScript
+    #[arg(long)]
+    resume: bool,
     /// Run only the measurements whose name contains one of these
     filters: Vec<String>,
     /// Run as a process of clients that another process controls
@@ -129,6 +132,7 @@ fn time_program(args: &Args, meter: &Meter, interface: Interface, task: Task) ->
         .arg(meter.cluster.get_socket_path(meter.indices[LEAF_INDEX]))
         .args([get_name(interface), get_name(task.operation), format!("{:?}", task.service).to_uppercase()])
         .args([task.payload_bytes.to_string(), task.count.to_string()])
+        .args((args.resume && !matches!(interface, Interface::Python | Interface::Asyncio)).then_some("resume"))
         .stderr(Stdio::inherit())
         .output()
         .with_context(|| format!("cannot run {:?}", command.get_program()))?;
