@@ -26,8 +26,9 @@ type Cursor struct {
 // String returns the text form, as in 000000000000b791-42.
 func (c Cursor) String() string { return fmt.Sprintf("%016x-%d", c.Generation, c.Position) }
 
-// ParseCursor is the inverse of [Cursor.String].
+// ParseCursor is the inverse of [Cursor.String]. It ignores whitespace around text.
 func ParseCursor(text string) (Cursor, error) {
+	text = strings.TrimSpace(text)
 	generationText, positionText, _ := strings.Cut(text, "-")
 	// After a failure of either call, the text form differs.
 	generation, _ := strconv.ParseUint(generationText, 16, 64)

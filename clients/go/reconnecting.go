@@ -240,7 +240,7 @@ func (c *ReconnectingConnection) checkChannel(channel *channel) error {
 	if c.resumer == nil && !c.memberships.hasPrefix() {
 		return nil
 	}
-	err := channel.requireCapabilities(c.connector.options.capabilities & (capabilitySubscriptions | capabilityResending))
+	err := channel.requireCapabilities(capabilitySubscriptions | c.connector.options.capabilities&capabilityResending)
 	if err == nil && c.resumer != nil && channel.generation == 0 {
 		// The notice follows. No successor could learn the outcome of a send that preceded it.
 		return &DisconnectedError{NoticeNoQuorum}

@@ -159,7 +159,9 @@ func (c *ReconnectingConnection) sendMessage(
 }
 
 // changeMembership calls onChange before it releases the mutex, so no event of the change precedes that call.
-func (c *ReconnectingConnection) changeMembership(ctx context.Context, target Target, isJoin bool, onChange func()) error {
+func (c *ReconnectingConnection) changeMembership(
+	ctx context.Context, target Target, isJoin bool, onChange func(),
+) error {
 	if err := checkTarget(target); err != nil {
 		return err
 	}

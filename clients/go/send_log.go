@@ -93,7 +93,8 @@ func (l *sendLog) handleEnd(s *session) SendRange {
 	}
 	if l.predecessorQuery == nil && l.submittedCount > 0 {
 		body := binary.LittleEndian.AppendUint64(nil, s.generation)
-		l.predecessorQuery = encodeFrame(predecessorFrame, binary.LittleEndian.AppendUint64(body, s.member.ConnectionID))
+		body = binary.LittleEndian.AppendUint64(body, s.member.ConnectionID)
+		l.predecessorQuery = encodeFrame(predecessorFrame, body)
 		l.predecessorDenialCount = s.reportedDenialCount
 	}
 	return SendRange{l.nextSendID, l.nextSendID}

@@ -40,6 +40,8 @@ typedef enum ordercast_status {
     ORDERCAST_ERROR_SEND_DENIED,
     // There are denials that no receive has reported. Every other request is ordered.
     ORDERCAST_ERROR_SENDS_DENIED,
+    // Replaces ORDERCAST_EVENT_OUTCOME_UNKNOWN if a send, a flush or a close comes first. The connection stays usable.
+    ORDERCAST_ERROR_OUTCOME_UNKNOWN,
     // An argument is outside its limits. From a receive: a lease exceeds the cluster's max_lease_ms.
     ORDERCAST_ERROR_INVALID_ARGUMENT,
     // The call can only proceed after unread events. Receive them and retry.
@@ -71,7 +73,7 @@ typedef enum ordercast_status {
 // Each type names the fields of ordercast_event that it sets. The types from ORDERCAST_EVENT_CONNECTED on occur only on a
 // reconnecting connection.
 typedef enum ordercast_event_type {
-    // A delivered message: cursor, member (the sender), service, groups and payload.
+    // A delivered message: cursor, member (the sender), service, groups, payload and is_replayed.
     ORDERCAST_EVENT_MESSAGE,
     // A change of one group's membership: cursor, name (the group), view_cause, changed and snapshot.
     ORDERCAST_EVENT_VIEW,
@@ -79,11 +81,23 @@ typedef enum ordercast_event_type {
     ORDERCAST_EVENT_JOIN_REFUSED,
     // The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
     ORDERCAST_EVENT_TAIL_MARKER,
+    // The connection gets the messages of `prefix` after `subscription_position`.
+    ORDERCAST_EVENT_SUBSCRIBED,
+    // It gets no message of `prefix` after `subscription_position`.
+    ORDERCAST_EVENT_UNSUBSCRIBED,
+    // A subscription had no effect: prefix and join_refusal.
+    ORDERCAST_EVENT_SUBSCRIPTION_REFUSED,
+    // A connection that has subscribed has had every event up to a point: cursor and is_replaying.
+    ORDERCAST_EVENT_PROGRESS,
+    // The replay has ended, and messages can be missing from here: history_gap. The live events follow.
+    ORDERCAST_EVENT_HISTORY_UNAVAILABLE,
     // A new connection is open: member. Each group starts again with the connection's own join view.
     ORDERCAST_EVENT_CONNECTED,
     // The connection has ended: error and the unknown sends. The application misses each group's events from here until
-    // its next own join view.
+    // its next own join view. With ordercast_set_resume, it misses only views and direct messages, and no send is unknown.
     ORDERCAST_EVENT_CONNECTION_LOST,
+    // A resuming connection does not resend the unknown sends, because the cluster does not know which it has ordered.
+    ORDERCAST_EVENT_OUTCOME_UNKNOWN,
     // An attempt to connect has failed, for another reason than the previous one: error. The attempts continue.
     ORDERCAST_EVENT_CONNECT_FAILED,
     // This connection leads an election: name and token, which exceeds the fencing token of every earlier term.
@@ -120,7 +134,7 @@ typedef enum ordercast_view_cause {
     ORDERCAST_CAUSE_RESUMED,
 } ordercast_view_cause;
 
-// Why a join had no effect.
+// Why a join or a subscription had no effect.
 typedef enum ordercast_join_refusal {
     // It would exceed a limit of the daemon.
     ORDERCAST_JOIN_MEMBERSHIP_LIMIT,
@@ -130,6 +144,18 @@ typedef enum ordercast_join_refusal {
     ORDERCAST_JOIN_ACCESS_DENIED,
 } ordercast_join_refusal;
 
+// Why a replay has ended early.
+typedef enum ordercast_history_gap {
+    // The messages are older than the history's limits of time or memory.
+    ORDERCAST_HISTORY_EXPIRED,
+    // Every replica that held some of them has failed.
+    ORDERCAST_HISTORY_LOST,
+    // The cursor is from another cluster, or from before a restart of this one.
+    ORDERCAST_HISTORY_OTHER_GENERATION,
+    // The cluster has not reached the cursor's position.
+    ORDERCAST_HISTORY_FUTURE_POSITION,
+} ordercast_history_gap;
+
 // The carrier of a connection's frames.
 typedef enum ordercast_transport {
     // Slower, but it passes no descriptors.
@@ -138,12 +164,24 @@ typedef enum ordercast_transport {
     ORDERCAST_TRANSPORT_SHARED_MEMORY,
 } ordercast_transport;
 
+// Where the messages of a subscription begin.
+typedef enum ordercast_start {
+    // With the live events.
+    ORDERCAST_START_NOW,
+    // After a cursor.
+    ORDERCAST_START_AFTER,
+    // With the oldest message of the history.
+    ORDERCAST_START_OLDEST,
+} ordercast_start;
+
 // The reason of ORDERCAST_ERROR_REFUSED.
 typedef enum ordercast_refusal {
     // The daemon's send buffer is full.
     ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
     // The connection's unordered requests fill its send window.
     ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
+    // A resuming connection awaits its next connection, or the outcome of its earlier sends.
+    ORDERCAST_REFUSAL_RECONNECTING,
 } ordercast_refusal;
 
 // The reason of ORDERCAST_ERROR_DISCONNECTED.
@@ -233,7 +271,19 @@ typedef struct ordercast_error {
     uint64_t send_index;
     // For ORDERCAST_ERROR_SENDS_DENIED.
     uint64_t denial_count;
+    // For ORDERCAST_ERROR_OUTCOME_UNKNOWN, as in ordercast_event.
+    uint64_t first_unknown_send_id;
+    uint64_t unknown_send_count;
 } ordercast_error;
+
+// The groups whose name starts with `text`, and whose name's CRC-32, modulo `shard_count`, is `shard_index`. All of them
+// are shard 0 of 1. It never matches $daemons or a direct address.
+typedef struct ordercast_prefix {
+    // 0 to 255 bytes.
+    const char *text;
+    uint32_t shard_index;
+    uint32_t shard_count;
+} ordercast_prefix;
 
 // An item of a connection's stream. The fields that its type does not set are 0 or empty. It and everything that it points
 // to are valid until ordercast_free_event, even after ordercast_close. Later versions can append fields.
@@ -261,6 +311,14 @@ typedef struct ordercast_event {
     uint64_t first_unknown_send_id;
     uint64_t unknown_send_count;
     uint64_t token;
+    struct ordercast_prefix prefix;
+    // It is no valid cursor, because it can precede the report of a gap.
+    uint64_t subscription_position;
+    enum ordercast_history_gap history_gap;
+    // Whether the message comes from the history.
+    bool is_replayed;
+    // Whether the replay continues.
+    bool is_replaying;
 } ordercast_event;
 
 #ifdef __cplusplus
@@ -275,8 +333,8 @@ enum ordercast_status ordercast_connect(const struct ordercast_options *options,
 
 // Like ordercast_connect, but returns at once, and the daemon need not be running.
 //
-// The connection connects, reconnects and rejoins its groups during its receives. It reports each gap as
-// ORDERCAST_EVENT_CONNECTION_LOST, and never resends a message.
+// The connection connects, reconnects and rejoins its groups during its receives. Without ordercast_set_resume, it
+// reports each gap as ORDERCAST_EVENT_CONNECTION_LOST, and never resends a message.
 enum ordercast_status ordercast_create_reconnecting_connection(const struct ordercast_options *options,
                                                                struct ordercast_connection **connection);
 
@@ -325,9 +383,6 @@ struct ordercast_error ordercast_get_last_error(void);
 // Frees a result of ordercast_receive, which may be NULL.
 void ordercast_free_event(struct ordercast_event *event);
 
-// Writes the text form of `cursor`, as in 000000000000b791-42, to `buffer`, which must have ORDERCAST_TEXT_BYTES.
-enum ordercast_status ordercast_format_cursor(struct ordercast_cursor cursor, char *buffer);
-
 // Stores a list with this connection as its one member, or NULL after an error. Free it with ordercast_free_members.
 enum ordercast_status ordercast_get_own_member(const struct ordercast_connection *connection,
                                                struct ordercast_member_list **list);
@@ -373,6 +428,14 @@ enum ordercast_status ordercast_set_own_messages(struct ordercast_options *optio
 enum ordercast_status ordercast_set_view_tracking(struct ordercast_options *options,
                                                   bool is_enabled);
 
+// Sets whether a reconnecting connection replays the messages that it has missed, and resends exactly once those that were
+// not ordered. The default is false.
+//
+// With it, sends, flushes and ordercast_close connect too, so a program need not receive. Nothing resends in the background:
+// flush before a long pause. Only ORDERCAST_EVENT_HISTORY_UNAVAILABLE and ORDERCAST_EVENT_OUTCOME_UNKNOWN report a loss.
+enum ordercast_status ordercast_set_resume(struct ordercast_options *options,
+                                           bool is_enabled);
+
 // Sets an ordercast_transport.
 enum ordercast_status ordercast_set_transport(struct ordercast_options *options, int transport);
 
@@ -402,11 +465,44 @@ enum ordercast_status ordercast_join(const struct ordercast_connection *connecti
 enum ordercast_status ordercast_leave(const struct ordercast_connection *connection, const char *group, int timeout_ms);
 
 // Waits until every request that the current connection has accepted before this call has a position in the order.
-// Events stay queued.
+// Events stay queued. With ordercast_set_resume, it covers the requests of earlier connections too.
 //
 // It fails if the connection has ended with a request whose outcome is unknown, and once with
 // ORDERCAST_ERROR_SENDS_DENIED for the denials that no receive has reported.
 enum ordercast_status ordercast_flush(const struct ordercast_connection *connection, int timeout_ms);
+
+// Joins `groups` and subscribes to `prefixes`, from an ordercast_start. Only ORDERCAST_START_AFTER reads `cursor`, and an
+// empty array may be NULL. The subscriber of a prefix is no member of its groups, and gets no views.
+//
+// With a start in the past, the messages since then precede the live events. If some are missing,
+// ORDERCAST_EVENT_HISTORY_UNAVAILABLE follows the gap-free ones. Such a call must precede every other join. On a
+// reconnecting connection it needs ordercast_set_resume, and must be the first call.
+enum ordercast_status ordercast_subscribe(const struct ordercast_connection *connection,
+                                          int start,
+                                          const struct ordercast_cursor *cursor,
+                                          const char *const *groups,
+                                          size_t group_count,
+                                          const struct ordercast_prefix *prefixes,
+                                          size_t prefix_count,
+                                          int timeout_ms);
+
+// Requests the end of the subscription to `prefix`, which ends with ORDERCAST_EVENT_UNSUBSCRIBED.
+enum ordercast_status ordercast_unsubscribe(const struct ordercast_connection *connection,
+                                            const struct ordercast_prefix *prefix,
+                                            int timeout_ms);
+
+// Stores the cursor of the last received message, view or progress event, or before any, that of ORDERCAST_START_AFTER.
+// A subscription after it continues this connection's messages with no gap and no overlap. Without one, and after an
+// error, `*has_cursor` is false.
+enum ordercast_status ordercast_get_last_cursor(const struct ordercast_connection *connection,
+                                                struct ordercast_cursor *cursor,
+                                                bool *has_cursor);
+
+// Writes the text form of `cursor`, as in 000000000000b791-42, to `buffer`, which must have ORDERCAST_TEXT_BYTES.
+enum ordercast_status ordercast_format_cursor(struct ordercast_cursor cursor, char *buffer);
+
+// The inverse of ordercast_format_cursor. It ignores whitespace around `text`.
+enum ordercast_status ordercast_parse_cursor(const char *text, struct ordercast_cursor *cursor);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -11,6 +11,7 @@ static const char *const STATUS_NAMES[ORDERCAST_ERROR_INTERNAL + 1] = {
     [ORDERCAST_ERROR_REFUSED] = "refused",
     [ORDERCAST_ERROR_SEND_DENIED] = "send_denied",
     [ORDERCAST_ERROR_SENDS_DENIED] = "send_denied",
+    [ORDERCAST_ERROR_OUTCOME_UNKNOWN] = "outcome_unknown",
     [ORDERCAST_ERROR_INVALID_ARGUMENT] = "invalid_argument",
     [ORDERCAST_ERROR_CLOSING] = "closing",
     [ORDERCAST_ERROR_NOT_CONNECTED] = "not_connected",
@@ -21,12 +22,25 @@ static const char *const STATUS_NAMES[ORDERCAST_ERROR_INTERNAL + 1] = {
     [ORDERCAST_ERROR_REJECTED] = "rejected",
 };
 // These follow the order of their enumerations.
-static const char *const EVENT_NAMES[] = {"message",        "view",      "join_refused",
-                                          "tail_marker",    "connected", "connection_lost",
-                                          "connect_failed", "elected",   "deposed"};
+static const char *const EVENT_NAMES[] = {"message",
+                                          "view",
+                                          "join_refused",
+                                          "tail_marker",
+                                          "subscribed",
+                                          "unsubscribed",
+                                          "subscription_refused",
+                                          "progress",
+                                          "history_unavailable",
+                                          "connected",
+                                          "connection_lost",
+                                          "outcome_unknown",
+                                          "connect_failed",
+                                          "elected",
+                                          "deposed"};
 static const char *const CAUSE_NAMES[] = {"join",           "leave",         "disconnect", "slow_reader",
                                           "daemon_stopped", "daemon_failed", "suspended",  "resumed"};
-static const char *const REFUSAL_NAMES[] = {"daemon_buffer_full", "send_window_full"};
+static const char *const REFUSAL_NAMES[] = {"daemon_buffer_full", "send_window_full", "reconnecting"};
+static const char *const HISTORY_GAP_NAMES[] = {"expired", "lost", "other_generation", "future_position"};
 static const char *const JOIN_REFUSAL_NAMES[] = {"membership_limit", "invalid_group_name", "access_denied"};
 static const char *const NOTICE_NAMES[] = {"slow_reader", "protocol_violation", "daemon_stopped", "daemon_removed",
                                            "no_quorum"};
@@ -53,6 +67,32 @@ static void add_integer(json_object *object, const char *key, uint64_t value) {
     json_object_object_add(object, key, json_object_new_uint64(value));
 }
 
+static void add_boolean(json_object *object, const char *key, bool value) {
+    json_object_object_add(object, key, json_object_new_boolean(value));
+}
+
+static void add_send_ids(json_object *object, const char *key, uint64_t first_id, uint64_t id_count) {
+    json_object *array = json_object_new_array();
+    for (uint64_t index = 0; index < id_count; index++) {
+        json_object_array_add(array, json_object_new_uint64(first_id + index));
+    }
+    json_object_object_add(object, key, array);
+}
+
+static void add_prefix(json_object *object, ordercast_prefix prefix) {
+    json_object *fields = json_object_new_object();
+    add_text(fields, "prefix", prefix.text);
+    add_integer(fields, "shard_index", prefix.shard_index);
+    add_integer(fields, "shard_count", prefix.shard_count);
+    json_object_object_add(object, "prefix", fields);
+}
+
+static ordercast_prefix parse_prefix(json_object *fields) {
+    return (ordercast_prefix){get_text(fields, "prefix"),
+                              (uint32_t)json_object_get_int(json_object_object_get(fields, "shard_index")),
+                              (uint32_t)json_object_get_int(json_object_object_get(fields, "shard_count"))};
+}
+
 static json_object *format_error(ordercast_error error) {
     const char *const *reason_names = error.status == ORDERCAST_ERROR_REFUSED        ? REFUSAL_NAMES
                                       : error.status == ORDERCAST_ERROR_DISCONNECTED ? NOTICE_NAMES
@@ -61,6 +101,9 @@ static json_object *format_error(ordercast_error error) {
     json_object *object = json_object_new_object();
     add_text(object, "error", STATUS_NAMES[error.status] == NULL ? "other" : STATUS_NAMES[error.status]);
     add_text(object, "reason", reason_names == NULL ? NULL : reason_names[error.reason]);
+    if (error.status == ORDERCAST_ERROR_OUTCOME_UNKNOWN) {
+        add_send_ids(object, "reason", error.first_unknown_send_id, error.unknown_send_count);
+    }
     add_text(object, "message", error.message.data);
     return object;
 }
@@ -71,7 +114,7 @@ static json_object *format_member(const ordercast_member *member) {
     json_object *object = json_object_new_object();
     add_integer(object, "connection_id", member->connection_id);
     add_text(object, "name", member->name.data);
-    json_object_object_add(object, "is_suspended", json_object_new_boolean(member->is_suspended));
+    add_boolean(object, "is_suspended", member->is_suspended);
     add_text(object, "direct_address", direct_address);
     return object;
 }
@@ -93,6 +136,7 @@ static void add_cursor(json_object *object, ordercast_cursor cursor) {
 
 static void add_message(json_object *object, const ordercast_event *event) {
     add_cursor(object, event->cursor);
+    add_boolean(object, "is_replayed", event->is_replayed);
     json_object_object_add(object, "sender", format_member(&event->member));
     add_text(object, "service", event->service == ORDERCAST_SAFE ? "safe" : "agreed");
     json_object *groups = json_object_new_array();
@@ -107,14 +151,6 @@ static void add_message(json_object *object, const ordercast_event *event) {
     }
     add_text(object, "payload", text);
     free(text);
-}
-
-static json_object *format_unknown_sends(const ordercast_event *event) {
-    json_object *array = json_object_new_array();
-    for (uint64_t index = 0; index < event->unknown_send_count; index++) {
-        json_object_array_add(array, json_object_new_uint64(event->first_unknown_send_id + index));
-    }
-    return array;
 }
 
 static json_object *format_event(const ordercast_event *event) {
@@ -138,11 +174,30 @@ static json_object *format_event(const ordercast_event *event) {
         break;
     case ORDERCAST_EVENT_TAIL_MARKER:
         break;
+    case ORDERCAST_EVENT_SUBSCRIBED:
+    case ORDERCAST_EVENT_UNSUBSCRIBED:
+        add_prefix(object, event->prefix);
+        add_integer(object, "position", event->subscription_position);
+        break;
+    case ORDERCAST_EVENT_SUBSCRIPTION_REFUSED:
+        add_prefix(object, event->prefix);
+        add_text(object, "reason", JOIN_REFUSAL_NAMES[event->join_refusal]);
+        break;
+    case ORDERCAST_EVENT_PROGRESS:
+        add_cursor(object, event->cursor);
+        add_boolean(object, "is_replaying", event->is_replaying);
+        break;
+    case ORDERCAST_EVENT_HISTORY_UNAVAILABLE:
+        add_text(object, "reason", HISTORY_GAP_NAMES[event->history_gap]);
+        break;
+    case ORDERCAST_EVENT_OUTCOME_UNKNOWN:
+        add_send_ids(object, "unknown_sends", event->first_unknown_send_id, event->unknown_send_count);
+        break;
     case ORDERCAST_EVENT_CONNECTED:
         json_object_object_add(object, "member", format_member(&event->member));
         break;
     case ORDERCAST_EVENT_CONNECTION_LOST:
-        json_object_object_add(object, "unknown_sends", format_unknown_sends(event));
+        add_send_ids(object, "unknown_sends", event->first_unknown_send_id, event->unknown_send_count);
         // fall through
     case ORDERCAST_EVENT_CONNECT_FAILED:
         json_object_object_add(object, "cause", format_error(event->error));
@@ -164,6 +219,7 @@ static ordercast_status open_connection(json_object *command, bool is_reconnecti
     REQUIRE_OK(ordercast_set_transport(options, transport));
     REQUIRE_OK(ordercast_set_socket_path(options, get_text(command, "socket_path")));
     REQUIRE_OK(ordercast_set_own_messages(options, json_object_get_boolean(receives_own_messages)));
+    REQUIRE_OK(ordercast_set_resume(options, json_object_get_boolean(json_object_object_get(command, "resume"))));
     if (limit_bytes != NULL) {
         REQUIRE_OK(ordercast_set_receive_limit_bytes(options, json_object_get_uint64(limit_bytes)));
     }
@@ -208,6 +264,45 @@ static ordercast_status send_message(json_object *command, json_object **result)
     return status;
 }
 
+static ordercast_status subscribe_to_targets(json_object *command) {
+    const char *text = get_text(command, "start");
+    ordercast_start start = strcmp(text, "now") == 0      ? ORDERCAST_START_NOW
+                            : strcmp(text, "oldest") == 0 ? ORDERCAST_START_OLDEST
+                                                          : ORDERCAST_START_AFTER;
+    ordercast_cursor cursor = {0};
+    ordercast_status status = start == ORDERCAST_START_AFTER ? ordercast_parse_cursor(text, &cursor) : ORDERCAST_OK;
+    json_object *targets = json_object_object_get(command, "targets");
+    size_t target_count = json_object_array_length(targets), group_count = 0, prefix_count = 0;
+    const char **groups = calloc(target_count, sizeof *groups);
+    ordercast_prefix *prefixes = calloc(target_count, sizeof *prefixes);
+    for (size_t index = 0; index < target_count; index++) {
+        json_object *target = json_object_array_get_idx(targets, index);
+        if (json_object_is_type(target, json_type_string)) {
+            groups[group_count++] = json_object_get_string(target);
+        } else {
+            prefixes[prefix_count++] = parse_prefix(target);
+        }
+    }
+    if (status == ORDERCAST_OK) {
+        status = ordercast_subscribe(connection, start, &cursor, groups, group_count, prefixes, prefix_count, -1);
+    }
+    free(groups);
+    free(prefixes);
+    return status;
+}
+
+static ordercast_status get_last_cursor(json_object **result) {
+    ordercast_cursor cursor;
+    bool has_cursor;
+    ordercast_status status = ordercast_get_last_cursor(connection, &cursor, &has_cursor);
+    if (has_cursor) {
+        char text[ORDERCAST_TEXT_BYTES];
+        REQUIRE_OK(ordercast_format_cursor(cursor, text));
+        *result = json_object_new_string(text);
+    }
+    return status;
+}
+
 static ordercast_status run_command(json_object *command, json_object **result) {
     const char *verb = get_text(command, "command"), *group = get_text(command, "group");
     const char *name = get_text(command, "name");
@@ -221,6 +316,13 @@ static ordercast_status run_command(json_object *command, json_object **result) 
         status = ordercast_join(connection, group, -1);
     } else if (strcmp(verb, "leave") == 0) {
         status = ordercast_leave(connection, group, -1);
+    } else if (strcmp(verb, "subscribe") == 0) {
+        status = subscribe_to_targets(command);
+    } else if (strcmp(verb, "unsubscribe") == 0) {
+        ordercast_prefix prefix = parse_prefix(json_object_object_get(command, "prefix"));
+        status = ordercast_unsubscribe(connection, &prefix, -1);
+    } else if (strcmp(verb, "get_last_cursor") == 0) {
+        status = get_last_cursor(result);
     } else if (strcmp(verb, "flush") == 0) {
         status = ordercast_flush(connection, timeout_ms);
     } else if (strcmp(verb, "close") == 0) {

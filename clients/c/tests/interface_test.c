@@ -29,10 +29,21 @@ static ordercast_event *receive_type(ordercast_connection *connection, ordercast
     }
 }
 
-static ordercast_connection *open_member(ordercast_transport transport, bool is_reconnecting) {
+// A resuming connection can get a progress event at any time.
+static void require_receive_timeout(ordercast_connection *connection, int timeout_ms) {
+    ordercast_event *event;
+    while (ordercast_receive(connection, timeout_ms, &event) == ORDERCAST_OK) {
+        REQUIRE(event->event_type == ORDERCAST_EVENT_PROGRESS);
+        ordercast_free_event(event);
+    }
+    REQUIRE(ordercast_get_last_error().status == ORDERCAST_ERROR_TIMEOUT);
+}
+
+static ordercast_connection *open_member(ordercast_transport transport, bool is_reconnecting, bool resumes) {
     ordercast_options *options = ordercast_create_options();
     ordercast_connection *connection;
     REQUIRE_OK(ordercast_set_transport(options, transport));
+    REQUIRE_OK(ordercast_set_resume(options, resumes));
     REQUIRE_OK(ordercast_set_connect_timeout(options, -1));
     REQUIRE_OK(ordercast_set_receive_limit_bytes(options, 32 << 20));
     REQUIRE_OK((is_reconnecting ? ordercast_create_reconnecting_connection : ordercast_connect)(options, &connection));
@@ -51,6 +62,12 @@ static void test_invalid_arguments_are_errors(ordercast_connection *connection) 
         ordercast_receive(NULL, 0, &event),
         ordercast_receive(connection, 0, NULL),
         ordercast_join(connection, NULL, 0),
+        ordercast_subscribe(connection, 3, NULL, NULL, 0, NULL, 0, 0),
+        ordercast_subscribe(connection, ORDERCAST_START_AFTER, NULL, &GROUP, 1, NULL, 0, 0),
+        ordercast_subscribe(connection, ORDERCAST_START_NOW, NULL, NULL, 0, &(ordercast_prefix){NULL, 0, 1}, 1, 0),
+        ordercast_unsubscribe(connection, NULL, 0),
+        ordercast_get_last_cursor(connection, NULL, NULL),
+        ordercast_parse_cursor("000000000000b791-42", NULL),
         ordercast_send(connection, 2, &GROUP, 1, NULL, 0, 0, NULL),
         ordercast_send(connection, ORDERCAST_AGREED, NULL, 1, NULL, 0, 0, NULL),
         ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, NULL, 1, 0, NULL),
@@ -172,7 +189,7 @@ static void test_waiting_flush_and_send_delay_no_receive(ordercast_connection *c
            ORDERCAST_OK) {
     }
     pthread_t send_thread = start_blocked_thread(send_last_message, connection);
-    REQUIRE(ordercast_receive(connection, 1, &event) == ORDERCAST_ERROR_TIMEOUT);
+    require_receive_timeout(connection, 1);
     REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "b", 1, 0, NULL) == ORDERCAST_ERROR_REFUSED);
     REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "c", 1, 1, NULL) == ORDERCAST_ERROR_TIMEOUT);
     REQUIRE(kill(daemon_id, SIGCONT) == 0);
@@ -191,8 +208,7 @@ static void ignore_signal(int signal_number) {
 static void test_signals_neither_end_nor_restart_a_timeout(ordercast_connection *connection) {
     REQUIRE(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore_signal}, NULL) == 0);
     REQUIRE(setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, NULL) == 0);
-    ordercast_event *event;
-    REQUIRE(ordercast_receive(connection, 30, &event) == ORDERCAST_ERROR_TIMEOUT);
+    require_receive_timeout(connection, 30);
     REQUIRE(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL) == 0);
 }
 
@@ -228,11 +244,26 @@ static void test_failed_connect_has_the_errno(void) {
     ordercast_free_options(options);
 }
 
+static void test_resuming_send_waits_for_a_daemon(void) {
+    ordercast_options *options = ordercast_create_options();
+    ordercast_connection *connection;
+    REQUIRE_OK(ordercast_set_resume(options, true));
+    REQUIRE(ordercast_connect(options, &connection) == ORDERCAST_ERROR_INVALID_ARGUMENT);
+    REQUIRE_OK(ordercast_set_socket_path(options, "/dev/null/socket"));
+    REQUIRE_OK(ordercast_create_reconnecting_connection(options, &connection));
+    REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "", 0, 0, NULL) == ORDERCAST_ERROR_REFUSED);
+    REQUIRE(ordercast_get_last_error().reason == ORDERCAST_REFUSAL_RECONNECTING);
+    REQUIRE(ordercast_send(connection, ORDERCAST_AGREED, &GROUP, 1, "", 0, 50, NULL) == ORDERCAST_ERROR_TIMEOUT);
+    REQUIRE_OK(ordercast_close(connection, 0));
+    ordercast_free_options(options);
+}
+
 int main(void) {
+    test_resuming_send_waits_for_a_daemon();
     test_failed_connect_has_the_errno();
-    for (int variant = 0; variant < 4; variant++) {
+    for (int variant = 0; variant < 6; variant++) {
         ordercast_transport transport = variant % 2 ? ORDERCAST_TRANSPORT_SOCKET : ORDERCAST_TRANSPORT_SHARED_MEMORY;
-        ordercast_connection *connection = open_member(transport, variant >= 2);
+        ordercast_connection *connection = open_member(transport, variant >= 2, variant >= 4);
         test_invalid_arguments_are_errors(connection);
         test_threads_send_while_another_waits_for_an_event(connection);
         test_waiting_flush_and_send_delay_no_receive(connection);

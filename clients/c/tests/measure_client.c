@@ -1,6 +1,7 @@
 // Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
 //
 // Usage: measure_client SOCKET_PATH c-shm|c-socket round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
+//        [resume]
 
 #include "support.h"
 #include <string.h>
@@ -15,13 +16,26 @@ static double read_clock(void) {
 }
 
 static void discard_event(ordercast_connection *connection) {
-    ordercast_event *event;
-    REQUIRE_OK(ordercast_receive(connection, -1, &event));
-    ordercast_free_event(event);
+    for (bool is_progress = true; is_progress;) {
+        ordercast_event *event;
+        REQUIRE_OK(ordercast_receive(connection, -1, &event));
+        is_progress = event->event_type == ORDERCAST_EVENT_PROGRESS;
+        ordercast_free_event(event);
+    }
+}
+
+static ordercast_connection *open_connection(ordercast_options *options, bool resumes) {
+    ordercast_connection *connection;
+    REQUIRE_OK(ordercast_set_resume(options, resumes));
+    REQUIRE_OK((resumes ? ordercast_create_reconnecting_connection : ordercast_connect)(options, &connection));
+    if (resumes) {
+        discard_event(connection);
+    }
+    return connection;
 }
 
 int main(int argument_count, char **arguments) {
-    REQUIRE(argument_count == 7);
+    REQUIRE(argument_count == 7 || argument_count == 8);
     bool is_socket = strcmp(arguments[2], "c-socket") == 0;
     bool is_round_trip = strcmp(arguments[3], "round-trip") == 0, is_send = strcmp(arguments[3], "send") == 0;
     bool is_receive = strcmp(arguments[3], "receive") == 0, is_join = strcmp(arguments[3], "join") == 0;
@@ -31,13 +45,12 @@ int main(int argument_count, char **arguments) {
     memset(payload, 'x', sizeof payload);
 
     ordercast_options *options = ordercast_create_options();
-    ordercast_connection *connection, *sender;
     REQUIRE_OK(ordercast_set_socket_path(options, arguments[1]));
     REQUIRE_OK(
         ordercast_set_transport(options, is_socket ? ORDERCAST_TRANSPORT_SOCKET : ORDERCAST_TRANSPORT_SHARED_MEMORY));
     REQUIRE_OK(ordercast_set_receive_limit_bytes(options, 64 << 20));
-    REQUIRE_OK(ordercast_connect(options, &connection));
-    REQUIRE_OK(ordercast_connect(options, &sender));
+    ordercast_connection *connection = open_connection(options, argument_count == 8);
+    ordercast_connection *sender = open_connection(options, argument_count == 8);
     ordercast_free_options(options);
     if (is_round_trip || is_receive) {
         REQUIRE_OK(ordercast_join(connection, GROUP, -1));

@@ -31,6 +31,8 @@ pub struct SendLog {
     submitted_bytes: usize,
     /// The connection whose outcome is awaited, and the number of its denials that are reported.
     predecessor: Option<(Predecessor, u64)>,
+    /// The ids of the sends that an outcome has last given up.
+    pub(crate) last_unknown_sends: Range<u64>,
 }
 
 impl SendLog {
@@ -125,7 +127,10 @@ impl SendLog {
     /// Returns the number of the predecessor's unreported denials, or else the ids of the sends that are given up.
     pub fn handle_outcome(&mut self, outcome: Outcome) -> Result<u64, Range<u64>> {
         let Some((_, reported_denial_count)) = self.predecessor.take() else { return Ok(0) };
-        let Outcome::Known { request_count, denied_send_count } = outcome else { return Err(self.discard_all_sends()) };
+        let Outcome::Known { request_count, denied_send_count } = outcome else {
+            self.last_unknown_sends = self.discard_all_sends();
+            return Err(self.last_unknown_sends.clone());
+        };
         self.discard_sends_while(|entry| entry.request_index < request_count);
         (self.submitted_count, self.submitted_bytes) = (0, 0);
         Ok(denied_send_count.saturating_sub(reported_denial_count))

@@ -1,10 +1,13 @@
 //! The operations that a plain and a reconnecting connection have in common. Only `close` waits.
 
+use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use ordercast::waiter::{FlushTarget, Waiter};
-use ordercast::{Connection, Error, ReconnectingConnection, ReconnectingEvent, Result, Service};
+use ordercast::{
+    Connection, Cursor, Error, Prefix, ReconnectingConnection, ReconnectingEvent, Result, Service, Start, Target,
+};
 
 pub enum Client {
     Plain { connection: Box<Connection>, send_count: u64 },
@@ -17,6 +20,25 @@ impl Client {
             Self::Plain { connection, .. } => Some(connection),
             Self::Reconnecting(connection) => connection.get_connection(),
         }
+    }
+
+    pub fn get_cursor(&self, position: u64) -> Cursor {
+        match self {
+            Self::Plain { connection, .. } => connection.get_cursor(position),
+            Self::Reconnecting(connection) => connection.get_cursor(position),
+        }
+    }
+
+    pub fn get_last_cursor(&self) -> Option<Cursor> {
+        match self {
+            Self::Plain { connection, .. } => connection.get_last_cursor(),
+            Self::Reconnecting(connection) => connection.get_last_cursor(),
+        }
+    }
+
+    /// Whether a request waits for the next connection or for an outcome, which only the descriptor signals.
+    pub fn is_restoring(&self) -> bool {
+        matches!(self, Self::Reconnecting(connection) if connection.needs_read_ahead())
     }
 
     pub fn require_reconnecting(&mut self) -> Result<&mut ReconnectingConnection> {
@@ -60,6 +82,20 @@ impl Client {
         }
     }
 
+    pub fn try_subscribe(&mut self, start: Start, targets: &[Target]) -> Result<()> {
+        match self {
+            Self::Plain { connection, .. } => connection.subscribe(start, targets),
+            Self::Reconnecting(connection) => connection.subscribe(start, targets),
+        }
+    }
+
+    pub fn try_unsubscribe(&mut self, prefix: &Prefix) -> Result<()> {
+        match self {
+            Self::Plain { connection, .. } => connection.unsubscribe(prefix),
+            Self::Reconnecting(connection) => connection.unsubscribe(prefix),
+        }
+    }
+
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         match self {
             Self::Plain { connection, .. } => Ok(connection.try_receive()?.map(ReconnectingEvent::Received)),
@@ -79,6 +115,14 @@ impl Client {
         match self {
             Self::Plain { connection, .. } => connection.poll_flush(target),
             Self::Reconnecting(connection) => connection.poll_flush(target),
+        }
+    }
+
+    /// Returns `None` unless the client resumes and has reported an unknown outcome.
+    pub fn get_last_unknown_sends(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Plain { .. } => None,
+            Self::Reconnecting(connection) => Some(connection.get_last_unknown_sends()).filter(|ids| !ids.is_empty()),
         }
     }
 

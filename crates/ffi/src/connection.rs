@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
-use ordercast::{ReconnectingConnection, Result};
+use ordercast::{Error, ReconnectingConnection, Result};
 use parking_lot::FairMutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -69,6 +69,9 @@ pub unsafe extern "C" fn ordercast_connect(
     run_call(|| {
         // SAFETY: The header requires a valid pointer.
         let output = unsafe { clear_output("connection", connection) }?;
+        if options.is_some_and(|options| options.resumes) {
+            return Err(Error::InvalidArgument("resume is true, which needs a reconnecting connection".into()));
+        }
         let (socket_path, options) = resolve_options(options);
         let connection = Box::new(options.connect(socket_path)?);
         *output = Box::into_raw(ordercast_connection::new(Client::Plain { connection, send_count: 0 }));
@@ -78,8 +81,8 @@ pub unsafe extern "C" fn ordercast_connect(
 
 /// Like ordercast_connect, but returns at once, and the daemon need not be running.
 ///
-/// The connection connects, reconnects and rejoins its groups during its receives. It reports each gap as
-/// ORDERCAST_EVENT_CONNECTION_LOST, and never resends a message.
+/// The connection connects, reconnects and rejoins its groups during its receives. Without ordercast_set_resume, it
+/// reports each gap as ORDERCAST_EVENT_CONNECTION_LOST, and never resends a message.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ordercast_create_reconnecting_connection(
     options: Option<&ordercast_options>,
@@ -146,7 +149,7 @@ pub unsafe extern "C" fn ordercast_receive(
         loop {
             let wait = lock_client(connection, |client| {
                 if let Some(event) = client.try_receive()? {
-                    *output = export_event(event, client.get_connection());
+                    *output = export_event(event, client);
                     return Ok(None);
                 }
                 let remaining_time = timeout.get_remaining_time()?;
@@ -159,7 +162,7 @@ pub unsafe extern "C" fn ordercast_receive(
 }
 
 /// A signal ends the wait early.
-fn wait_until_readable(descriptor: RawFd, timeout: Option<Duration>) -> Result<()> {
+pub fn wait_until_readable(descriptor: RawFd, timeout: Option<Duration>) -> Result<()> {
     // SAFETY: The header does not allow `ordercast_close` during another call, and only that closes the descriptor.
     let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());

@@ -1,6 +1,6 @@
 //! The C form of the library's enumerations. The conversions are exhaustive, so a new variant needs a C name.
 
-use ordercast::{JoinRefusal, NoticeReason, Refusal, RejectReason, Service, Transport, ViewCause};
+use ordercast::{HistoryGap, JoinRefusal, NoticeReason, Refusal, RejectReason, Service, Transport, ViewCause};
 
 macro_rules! map_variants {
     ($source:ident => $target:ident { $($variant:ident => $c_variant:ident,)* }) => {
@@ -85,19 +85,38 @@ pub enum ordercast_refusal {
     ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
     /// The connection's unordered requests fill its send window.
     ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
+    /// A resuming connection awaits its next connection, or the outcome of its earlier sends.
+    ORDERCAST_REFUSAL_RECONNECTING,
 }
 
-impl From<Refusal> for ordercast_refusal {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::DaemonBufferFull => Self::ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
-            Refusal::SendWindowFull => Self::ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
-            Refusal::Reconnecting => unreachable!("this interface cannot set the option resume"),
-        }
-    }
+map_variants!(Refusal => ordercast_refusal {
+    DaemonBufferFull => ORDERCAST_REFUSAL_DAEMON_BUFFER_FULL,
+    SendWindowFull => ORDERCAST_REFUSAL_SEND_WINDOW_FULL,
+    Reconnecting => ORDERCAST_REFUSAL_RECONNECTING,
+});
+
+/// Why a replay has ended early.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub enum ordercast_history_gap {
+    /// The messages are older than the history's limits of time or memory.
+    ORDERCAST_HISTORY_EXPIRED,
+    /// Every replica that held some of them has failed.
+    ORDERCAST_HISTORY_LOST,
+    /// The cursor is from another cluster, or from before a restart of this one.
+    ORDERCAST_HISTORY_OTHER_GENERATION,
+    /// The cluster has not reached the cursor's position.
+    ORDERCAST_HISTORY_FUTURE_POSITION,
 }
 
-/// Why a join had no effect.
+map_variants!(HistoryGap => ordercast_history_gap {
+    Expired => ORDERCAST_HISTORY_EXPIRED,
+    Lost => ORDERCAST_HISTORY_LOST,
+    OtherGeneration => ORDERCAST_HISTORY_OTHER_GENERATION,
+    FuturePosition => ORDERCAST_HISTORY_FUTURE_POSITION,
+});
+
+/// Why a join or a subscription had no effect.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub enum ordercast_join_refusal {

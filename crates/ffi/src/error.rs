@@ -23,6 +23,8 @@ pub enum ordercast_status {
     ORDERCAST_ERROR_SEND_DENIED,
     /// There are denials that no receive has reported. Every other request is ordered.
     ORDERCAST_ERROR_SENDS_DENIED,
+    /// Replaces ORDERCAST_EVENT_OUTCOME_UNKNOWN if a send, a flush or a close comes first. The connection stays usable.
+    ORDERCAST_ERROR_OUTCOME_UNKNOWN,
     /// An argument is outside its limits. From a receive: a lease exceeds the cluster's max_lease_ms.
     ORDERCAST_ERROR_INVALID_ARGUMENT,
     /// The call can only proceed after unread events. Receive them and retry.
@@ -68,6 +70,9 @@ pub struct ordercast_error {
     pub send_index: u64,
     /// For ORDERCAST_ERROR_SENDS_DENIED.
     pub denial_count: u64,
+    /// For ORDERCAST_ERROR_OUTCOME_UNKNOWN, as in ordercast_event.
+    pub first_unknown_send_id: u64,
+    pub unknown_send_count: u64,
 }
 
 impl ordercast_error {
@@ -78,6 +83,8 @@ impl ordercast_error {
         group: ordercast_string::EMPTY,
         send_index: 0,
         denial_count: 0,
+        first_unknown_send_id: 0,
+        unknown_send_count: 0,
     };
 
     pub(crate) fn new(error: Error, strings: &mut StringStore) -> Self {
@@ -109,7 +116,11 @@ impl ordercast_error {
             Error::Rejected { reason, .. } => {
                 (ORDERCAST_ERROR_REJECTED, ordercast_reject_reason::from(reason) as c_int)
             }
-            Error::OutcomeUnknown { .. } => unreachable!("this interface cannot set the option resume"),
+            Error::OutcomeUnknown { unknown_sends } => {
+                details.first_unknown_send_id = unknown_sends.start;
+                details.unknown_send_count = unknown_sends.end - unknown_sends.start;
+                (ORDERCAST_ERROR_OUTCOME_UNKNOWN, 0)
+            }
             Error::Io(cause) => (ORDERCAST_ERROR_SYSTEM, cause.raw_os_error().unwrap_or(0)),
         };
         details

@@ -1,22 +1,23 @@
 //! The events that the application frees.
 
-use std::ffi::c_char;
 use std::ptr;
 
-use ordercast::{Connection, Cursor, Event, ReconnectingEvent};
+use ordercast::{Event, ReconnectingEvent};
 
 use self::ordercast_event_type::*;
-use crate::enumerations::{ordercast_join_refusal, ordercast_service, ordercast_view_cause};
-use crate::error::{ordercast_error, ordercast_status, run_call};
+use crate::client::Client;
+use crate::enumerations::{ordercast_history_gap, ordercast_join_refusal, ordercast_service, ordercast_view_cause};
+use crate::error::ordercast_error;
 use crate::members::{convert_members, ordercast_member, ordercast_member_list};
-use crate::text::{StringStore, ordercast_string, write_text};
+use crate::subscriptions::{ordercast_cursor, ordercast_prefix};
+use crate::text::{StringStore, ordercast_string};
 
 /// Each type names the fields of ordercast_event that it sets. The types from ORDERCAST_EVENT_CONNECTED on occur only on a
 /// reconnecting connection.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub enum ordercast_event_type {
-    /// A delivered message: cursor, member (the sender), service, groups and payload.
+    /// A delivered message: cursor, member (the sender), service, groups, payload and is_replayed.
     ORDERCAST_EVENT_MESSAGE,
     /// A change of one group's membership: cursor, name (the group), view_cause, changed and snapshot.
     ORDERCAST_EVENT_VIEW,
@@ -24,26 +25,29 @@ pub enum ordercast_event_type {
     ORDERCAST_EVENT_JOIN_REFUSED,
     /// The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
     ORDERCAST_EVENT_TAIL_MARKER,
+    /// The connection gets the messages of `prefix` after `subscription_position`.
+    ORDERCAST_EVENT_SUBSCRIBED,
+    /// It gets no message of `prefix` after `subscription_position`.
+    ORDERCAST_EVENT_UNSUBSCRIBED,
+    /// A subscription had no effect: prefix and join_refusal.
+    ORDERCAST_EVENT_SUBSCRIPTION_REFUSED,
+    /// A connection that has subscribed has had every event up to a point: cursor and is_replaying.
+    ORDERCAST_EVENT_PROGRESS,
+    /// The replay has ended, and messages can be missing from here: history_gap. The live events follow.
+    ORDERCAST_EVENT_HISTORY_UNAVAILABLE,
     /// A new connection is open: member. Each group starts again with the connection's own join view.
     ORDERCAST_EVENT_CONNECTED,
     /// The connection has ended: error and the unknown sends. The application misses each group's events from here until
-    /// its next own join view.
+    /// its next own join view. With ordercast_set_resume, it misses only views and direct messages, and no send is unknown.
     ORDERCAST_EVENT_CONNECTION_LOST,
+    /// A resuming connection does not resend the unknown sends, because the cluster does not know which it has ordered.
+    ORDERCAST_EVENT_OUTCOME_UNKNOWN,
     /// An attempt to connect has failed, for another reason than the previous one: error. The attempts continue.
     ORDERCAST_EVENT_CONNECT_FAILED,
     /// This connection leads an election: name and token, which exceeds the fencing token of every earlier term.
     ORDERCAST_EVENT_ELECTED,
     /// A term has ended: name and token. The connection remains a candidate, unless it has left the election.
     ORDERCAST_EVENT_DEPOSED,
-}
-
-/// Identifies an event, even after a restart of the cluster.
-#[repr(C)]
-pub struct ordercast_cursor {
-    /// Identifies the order that `position` belongs to. It is constant for a connection.
-    pub generation: u64,
-    /// An index in the agreed order. Positions increase but are not consecutive.
-    pub position: u64,
 }
 
 /// An item of a connection's stream. The fields that its type does not set are 0 or empty. It and everything that it points
@@ -73,6 +77,14 @@ pub struct ordercast_event {
     pub first_unknown_send_id: u64,
     pub unknown_send_count: u64,
     pub token: u64,
+    pub prefix: ordercast_prefix,
+    /// It is no valid cursor, because it can precede the report of a gap.
+    pub subscription_position: u64,
+    pub history_gap: ordercast_history_gap,
+    /// Whether the message comes from the history.
+    pub is_replayed: bool,
+    /// Whether the replay continues.
+    pub is_replaying: bool,
 }
 
 const EMPTY_EVENT: ordercast_event = ordercast_event {
@@ -93,6 +105,11 @@ const EMPTY_EVENT: ordercast_event = ordercast_event {
     first_unknown_send_id: 0,
     unknown_send_count: 0,
     token: 0,
+    prefix: ordercast_prefix::NONE,
+    subscription_position: 0,
+    history_gap: ordercast_history_gap::ORDERCAST_HISTORY_EXPIRED,
+    is_replayed: false,
+    is_replaying: false,
 };
 
 /// C has a pointer to the first field, which refers to the heap memory of the second.
@@ -111,8 +128,8 @@ struct Storage {
     snapshot: Vec<ordercast_member>,
 }
 
-/// `connection` is the one that has just returned `event`, if that has a position.
-pub fn export_event(event: ReconnectingEvent, connection: Option<&Connection>) -> *mut ordercast_event {
+/// `client` has just returned `event`.
+pub fn export_event(event: ReconnectingEvent, client: &Client) -> *mut ordercast_event {
     let mut owned = Box::new(OwnedEvent { event: EMPTY_EVENT, storage: Storage::default() });
     let OwnedEvent { event: output, storage } = &mut *owned;
     let mut set_term = |election, token| {
@@ -128,9 +145,7 @@ pub fn export_event(event: ReconnectingEvent, connection: Option<&Connection>) -
             set_term(election, token);
             ORDERCAST_EVENT_DEPOSED
         }
-        ReconnectingEvent::Received(event) => {
-            convert_event(event, connection.expect("it has returned the event"), output, storage)
-        }
+        ReconnectingEvent::Received(event) => convert_event(event, client, output, storage),
         ReconnectingEvent::Connected { member } => {
             output.member = ordercast_member::new(member, &mut storage.strings);
             ORDERCAST_EVENT_CONNECTED
@@ -140,6 +155,11 @@ pub fn export_event(event: ReconnectingEvent, connection: Option<&Connection>) -
             output.first_unknown_send_id = unknown_sends.start;
             output.unknown_send_count = unknown_sends.end - unknown_sends.start;
             ORDERCAST_EVENT_CONNECTION_LOST
+        }
+        ReconnectingEvent::OutcomeUnknown { unknown_sends } => {
+            output.first_unknown_send_id = unknown_sends.start;
+            output.unknown_send_count = unknown_sends.end - unknown_sends.start;
+            ORDERCAST_EVENT_OUTCOME_UNKNOWN
         }
         ReconnectingEvent::ConnectFailed { cause } => {
             output.error = ordercast_error::new(cause, &mut storage.strings);
@@ -152,17 +172,17 @@ pub fn export_event(event: ReconnectingEvent, connection: Option<&Connection>) -
 
 fn convert_event(
     event: Event,
-    connection: &Connection,
+    client: &Client,
     output: &mut ordercast_event,
     storage: &mut Storage,
 ) -> ordercast_event_type {
     let strings = &mut storage.strings;
     match event {
         Event::Message(message) => {
-            let Cursor { generation, position } = connection.get_cursor(message.position);
             storage.groups = message.groups.into_iter().map(|group| strings.store_string(group)).collect();
             storage.payload = message.payload;
-            output.cursor = ordercast_cursor { generation, position };
+            output.cursor = client.get_cursor(message.position).into();
+            output.is_replayed = message.is_replayed;
             output.member = ordercast_member::new(message.sender, strings);
             output.service = message.service.into();
             output.groups = storage.groups.as_ptr();
@@ -187,7 +207,26 @@ fn convert_event(
             ORDERCAST_EVENT_JOIN_REFUSED
         }
         Event::TailMarker => ORDERCAST_EVENT_TAIL_MARKER,
-        event => unreachable!("{event:?} needs a subscription, which this interface cannot request"),
+        Event::Subscribed { position, prefix } => {
+            (output.subscription_position, output.prefix) = (position, ordercast_prefix::new(prefix, strings));
+            ORDERCAST_EVENT_SUBSCRIBED
+        }
+        Event::Unsubscribed { position, prefix } => {
+            (output.subscription_position, output.prefix) = (position, ordercast_prefix::new(prefix, strings));
+            ORDERCAST_EVENT_UNSUBSCRIBED
+        }
+        Event::SubscriptionRefused { prefix, reason } => {
+            (output.join_refusal, output.prefix) = (reason.into(), ordercast_prefix::new(prefix, strings));
+            ORDERCAST_EVENT_SUBSCRIPTION_REFUSED
+        }
+        Event::Progress { position, is_replaying } => {
+            (output.cursor, output.is_replaying) = (client.get_cursor(position).into(), is_replaying);
+            ORDERCAST_EVENT_PROGRESS
+        }
+        Event::HistoryUnavailable { reason } => {
+            output.history_gap = reason.into();
+            ORDERCAST_EVENT_HISTORY_UNAVAILABLE
+        }
     }
 }
 
@@ -198,12 +237,4 @@ pub unsafe extern "C" fn ordercast_free_event(event: *mut ordercast_event) {
         // SAFETY: `export_event` has returned the pointer.
         drop(unsafe { Box::from_raw(event.cast::<OwnedEvent>()) });
     }
-}
-
-/// Writes the text form of `cursor`, as in 000000000000b791-42, to `buffer`, which must have ORDERCAST_TEXT_BYTES.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn ordercast_format_cursor(cursor: ordercast_cursor, buffer: *mut c_char) -> ordercast_status {
-    let ordercast_cursor { generation, position } = cursor;
-    // SAFETY: The header requires a buffer of that size.
-    run_call(|| unsafe { write_text(&Cursor { generation, position }.to_string(), buffer) })
 }

@@ -14,5 +14,6 @@ mod event;
 mod members;
 mod options;
 mod requests;
+mod subscriptions;
 mod text;
 mod waits;

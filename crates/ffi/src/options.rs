@@ -17,12 +17,13 @@ use crate::error::{ordercast_status, run_call};
 pub struct ordercast_options {
     socket_path: Option<PathBuf>,
     connect_options: ConnectOptions,
+    pub(crate) resumes: bool,
 }
 
 /// Returns the socket path and the other parameters. `None` selects the defaults.
 pub fn resolve_options(options: Option<&ordercast_options>) -> (PathBuf, ConnectOptions) {
     let socket_path = options.and_then(|options| options.socket_path.clone()).unwrap_or_else(get_default_socket_path);
-    (socket_path, options.map(|options| options.connect_options.clone()).unwrap_or_default())
+    (socket_path, options.map(|options| options.connect_options.clone().resume(options.resumes)).unwrap_or_default())
 }
 
 fn update_options(
@@ -104,6 +105,16 @@ pub extern "C" fn ordercast_set_view_tracking(
     is_enabled: bool,
 ) -> ordercast_status {
     update_options(options, |options| Ok(options.track_views(is_enabled)))
+}
+
+/// Sets whether a reconnecting connection replays the messages that it has missed, and resends exactly once those that were
+/// not ordered. The default is false.
+///
+/// With it, sends, flushes and ordercast_close connect too, so a program need not receive. Nothing resends in the background:
+/// flush before a long pause. Only ORDERCAST_EVENT_HISTORY_UNAVAILABLE and ORDERCAST_EVENT_OUTCOME_UNKNOWN report a loss.
+#[unsafe(no_mangle)]
+pub extern "C" fn ordercast_set_resume(options: Option<&mut ordercast_options>, is_enabled: bool) -> ordercast_status {
+    run_call(|| require_pointer("options", options).map(|options| options.resumes = is_enabled))
 }
 
 /// Sets an ordercast_transport.

@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use ordercast::limits::{MAX_GROUPS_PER_SEND, MAX_PAYLOAD_BYTES};
-use ordercast::{Result, Service};
+use ordercast::{Error, Result, Service};
 
 use crate::arguments::{convert_array, convert_enumeration, convert_name, convert_output, convert_timeout};
 use crate::client::Client;
@@ -103,12 +103,22 @@ pub unsafe extern "C" fn ordercast_leave(
 }
 
 /// Waits until every request that the current connection has accepted before this call has a position in the order.
-/// Events stay queued.
+/// Events stay queued. With ordercast_set_resume, it covers the requests of earlier connections too.
 ///
 /// It fails if the connection has ended with a request whose outcome is unknown, and once with
 /// ORDERCAST_ERROR_SENDS_DENIED for the denials that no receive has reported.
 #[unsafe(no_mangle)]
 pub extern "C" fn ordercast_flush(connection: Option<&ordercast_connection>, timeout_ms: c_int) -> ordercast_status {
-    let (timeout, mut target) = (Timeout::new(convert_timeout(timeout_ms)), None);
-    run_call(|| wait_for_output(connection, timeout, |client| Ok(client.poll_flush(&mut target)?.then_some(()))))
+    let (mut target, mut known_sends) = (None, None);
+    let poll_client = |client: &mut Client| {
+        // Another thread can learn of an unknown outcome during the wait.
+        let last_sends = client.get_last_unknown_sends();
+        if *known_sends.get_or_insert_with(|| last_sends.clone()) != last_sends
+            && let Some(unknown_sends) = last_sends
+        {
+            return Err(Error::OutcomeUnknown { unknown_sends });
+        }
+        Ok(client.poll_flush(&mut target)?.then_some(()))
+    };
+    run_call(|| wait_for_output(connection, Timeout::new(convert_timeout(timeout_ms)), poll_client))
 }

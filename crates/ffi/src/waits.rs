@@ -11,7 +11,10 @@ use ordercast::waiter::Waiter;
 use ordercast::{Error, Refusal, Result};
 
 use crate::client::Client;
-use crate::connection::{State, lock_state, ordercast_connection};
+use crate::connection::{State, lock_state, ordercast_connection, wait_until_readable};
+
+/// A receiving thread can consume the descriptor's signal of a new connection or an outcome, so a request also polls.
+const RESTORATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Waits {
@@ -104,7 +107,7 @@ pub fn wait_for_output<T>(
     mut timeout: Timeout,
     mut poll: impl FnMut(&mut Client) -> Result<Option<T>>,
 ) -> Result<T> {
-    let (mut waiter, mut remaining_time) = (None, None);
+    let (mut waiter, mut descriptor, mut remaining_time) = (None, None, None);
     loop {
         let output = lock_state(connection, |State { client, waits, .. }| {
             if let Some(waiter) = &waiter {
@@ -114,14 +117,24 @@ pub fn wait_for_output<T>(
             let output = poll(client)?;
             if output.is_none() {
                 remaining_time = timeout.get_remaining_time()?;
-                let connection = client.get_connection().ok_or(Error::NotConnected)?;
-                waiter = Some(connection.prepare_waiter(waits.idle_waiter.take())?);
+                if client.is_restoring() {
+                    descriptor = Some(client.get_descriptor()?);
+                } else {
+                    let connection = client.get_connection().ok_or(Error::NotConnected)?;
+                    waiter = Some(connection.prepare_waiter(waits.idle_waiter.take())?);
+                }
             }
             Ok(output)
         })?;
-        match output {
-            Some(output) => return Ok(output),
-            None => waiter.as_mut().expect("a poll without output prepares it").wait_for_edges(remaining_time)?,
+        match (output, descriptor.take()) {
+            (Some(output), _) => return Ok(output),
+            (None, Some(descriptor)) => {
+                let timeout = remaining_time.unwrap_or(Duration::MAX).min(RESTORATION_POLL_INTERVAL);
+                wait_until_readable(descriptor, Some(timeout))?;
+            }
+            (None, None) => {
+                waiter.as_mut().expect("a poll without output prepares it").wait_for_edges(remaining_time)?
+            }
         }
     }
 }

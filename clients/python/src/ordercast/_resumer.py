@@ -260,11 +260,14 @@ class Resumer(Reconnector):
         limit_bytes = 2 * self._receive_limit_bytes
         if entries and entries[-1].end_bytes - entries[0].end_bytes > limit_bytes and not is_closing:
             raise ReceiveBufferFullError(f"{len(entries)} unreceived events precede the next connection; receive them")
-        cursor = self._get_stream_cursor()
+        cursor, session = self._get_stream_cursor(), self.channel._session
+        reported_denial_count = session.reported_denial_count
         try:
             event = super()._poll_event()
         except SendDeniedError:
-            self._has_unreported_denial, event = True, None
+            # A flush can have reported it already.
+            self._has_unreported_denial |= session.reported_denial_count > reported_denial_count
+            event = None
         except ValueError:
             # The next claim with that lease is denied too.
             if self._member is None:

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{ReconnectingConnection, ReconnectingEvent};
-use crate::{Cursor, Error, Event, Member, Refusal, Result};
+use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result};
 
 /// What an event and each of its names take besides their bytes.
 const OVERHEAD_BYTES: usize = 64;
@@ -83,11 +83,16 @@ fn get_event_bytes(event: &ReconnectingEvent) -> usize {
 
 impl ReconnectingConnection {
     /// Whether the connection resumes, and has to read events before it can make a request.
-    pub(super) fn needs_read_ahead(&self) -> bool {
+    #[doc(hidden)]
+    pub fn needs_read_ahead(&self) -> bool {
         self.resumption.is_some()
             && (self.read_ahead.is_connection_closing
                 || self.sends.is_awaiting_outcome()
                 || !self.connection.as_ref().is_some_and(|connection| connection.is_open()))
+    }
+
+    fn get_reported_denial_count(&self) -> u64 {
+        self.connection.as_ref().map_or(0, Connection::get_reported_denial_count)
     }
 
     /// Reads events until a request is possible. After a refusal, the descriptor signals when to retry.
@@ -100,6 +105,7 @@ impl ReconnectingConnection {
                 return Err(Error::ReceiveBufferFull);
             }
             let (cursor, generation) = (self.get_stream_cursor(), self.generation);
+            let denial_count = self.get_reported_denial_count();
             match self.poll_event() {
                 Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
                     return Err(Error::OutcomeUnknown { unknown_sends });
@@ -107,7 +113,10 @@ impl ReconnectingConnection {
                 Ok(Some(_)) if self.read_ahead.is_discarding => {}
                 Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
                 Ok(None) => break,
-                Err(Error::SendDenied { .. }) => self.read_ahead.denial_count += 1,
+                // A flush can have reported it already.
+                Err(Error::SendDenied { .. }) => {
+                    self.read_ahead.denial_count += self.get_reported_denial_count() - denial_count
+                }
                 Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
                 // The next claim with that lease is denied too.
                 Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
@@ -118,7 +127,10 @@ impl ReconnectingConnection {
         if let Some(connection) = &self.connection {
             self.sends.discard_confirmed_sends(connection);
         }
-        if has_read && let Some(connection) = &self.connection {
+        // The reads have consumed the descriptor's signals, also those for the events of an earlier call.
+        if (has_read || !self.needs_read_ahead())
+            && let Some(connection) = &self.connection
+        {
             connection.signal_waiters();
         }
         if self.needs_read_ahead() { Err(Error::Refused(Refusal::Reconnecting)) } else { Ok(()) }

@@ -1,9 +1,11 @@
 //! The requests of a reconnecting connection.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ordercast_wire::lease::{GROUP_SUFFIX, MAX_LEASE, MIN_LEASE};
 
+use super::resumption::Resumption;
 use crate::connection::check_targets;
 use crate::send_log::SendLog;
 use crate::waiter::{FlushTarget, Waiter};
@@ -57,17 +59,27 @@ impl ReconnectingConnection {
         }
     }
 
-    /// Like [`Connection::poll_flush`]. It fails once the connection of `target` has been replaced.
+    /// Like [`Connection::poll_flush`]. Without `resume`, it fails once the connection of `target` has been replaced.
     #[doc(hidden)]
     pub fn poll_flush(&mut self, target: &mut Option<FlushTarget>) -> Result<bool> {
         let connection_id = self.connection.as_ref().map(Connection::get_connection_id);
-        if target.is_some_and(|target| Some(target.connection_id) != connection_id) {
+        if self.resumption.is_none() && target.is_some_and(|target| Some(target.connection_id) != connection_id) {
             return Err(Error::NotConnected);
         }
-        match self.run_request(|connection, _| connection.poll_flush(target)) {
+        let poll_connection = |connection: &mut Connection| {
+            target.take_if(|target| target.connection_id != connection.get_connection_id());
+            connection.poll_flush(target)
+        };
+        match self.run_flush(poll_connection) {
             Err(Error::Refused(_)) => Ok(false),
             result => result,
         }
+    }
+
+    /// Returns the ids that a call has last reported as an unknown outcome.
+    #[doc(hidden)]
+    pub fn get_last_unknown_sends(&self) -> Range<u64> {
+        self.sends.last_unknown_sends.clone()
     }
 
     #[doc(hidden)]
@@ -80,7 +92,8 @@ impl ReconnectingConnection {
     /// Whether [`ReconnectingConnection::wait_until_sendable`] would return at once.
     #[doc(hidden)]
     pub fn is_sendable_or_ended(&mut self) -> bool {
-        self.connection.as_mut().is_none_or(|connection| connection.is_sendable().unwrap_or(true))
+        self.needs_read_ahead()
+            || self.connection.as_mut().is_none_or(|connection| connection.is_sendable().unwrap_or(true))
     }
 
     /// Like [`Connection::flush`], for the requests of the current connection. It does not cover earlier `unknown_sends`.
@@ -209,6 +222,9 @@ while connection.get_fencing_token("dispatch").is_none() {
         if is_join && self.memberships.is_joined(group) {
             return Ok(());
         }
+        if self.resumption.as_ref().is_some_and(Resumption::is_change_queue_full) {
+            self.run_request(|_, _| Ok(()))?;
+        }
         if let Some(resumption) = &mut self.resumption {
             if is_join {
                 resumption.reserve_joins(std::slice::from_ref(group), &self.memberships)?;
@@ -253,7 +269,7 @@ while connection.get_fencing_token("dispatch").is_none() {
     }
 
     /// `flush` returns whether the connection has confirmed its requests. Without any, no connection is needed.
-    pub(super) fn run_flush(&mut self, flush: impl Fn(&mut Connection) -> Result<bool>) -> Result<bool> {
+    pub(super) fn run_flush(&mut self, mut flush: impl FnMut(&mut Connection) -> Result<bool>) -> Result<bool> {
         let is_flushed = match self.run_request(|connection, _| flush(connection)) {
             Err(Error::Refused(Refusal::Reconnecting)) if self.sends.is_empty() && !self.memberships.has_targets() => {
                 true

@@ -10,7 +10,7 @@ use ordercast_wire::lease::GROUP_SUFFIX;
 use super::memberships::Memberships;
 use crate::connection::{MAX_TARGET_BYTES, check_targets};
 use crate::send_log::SendLog;
-use crate::{Connection, Error, Message, Refusal, Result, Start, Target};
+use crate::{Connection, Message, Result, Start, Target};
 
 const MAX_CHANGE_COUNT: usize = 1 << 17;
 const MAX_FORMER_ID_COUNT: usize = 1024;
@@ -95,11 +95,12 @@ impl Resumption {
         message.is_replayed && self.former_ids.contains(&message.sender.connection_id)
     }
 
-    /// Fails unless `targets` can be added to the next subscription, and to the queue of changes.
+    pub fn is_change_queue_full(&self) -> bool {
+        self.changes.len() >= MAX_CHANGE_COUNT
+    }
+
+    /// Fails unless `targets` can be added to the next subscription.
     pub fn reserve_joins(&mut self, targets: &[Target], memberships: &Memberships) -> Result<()> {
-        if self.changes.len() >= MAX_CHANGE_COUNT {
-            return Err(Error::Refused(Refusal::SendWindowFull));
-        }
         self.target_bytes += targets.iter().map(Target::get_encoded_bytes).sum::<usize>();
         if self.target_bytes > MAX_TARGET_BYTES {
             let all_targets = memberships.list_targets().chain(self.unanswered_leaves.keys());
