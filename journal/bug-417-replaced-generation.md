@@ -21,6 +21,7 @@ Leaving early cannot let two generations order: for the lease and the continuity
 
 **What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s.
 For the second, an earlier exit [loses flushed messages](bug-1210-replaced-daemon-abandons-catch-up.md), and a longer hold would exceed the libraries' default timeout.
+So does one that connects within `removal_timeout` after a pause during which the ring was lost, if no generation could be founded without the paused hosts: `client_that_connects_after_the_pause_outlasts_a_ring_that_was_lost_during_it`.
 [1211](bug-1211-replaced-daemon-misses-quorum.md) covers a daemon that is still away when the new generation loses its quorum.
 
 **Attempt at the first.** After a pause of 0.5 s, the daemon held hellos until it heard its ring, for at most 0.5 s. A contact in the first 50 ms did not count, because its datagram may have been queued.

@@ -213,6 +213,7 @@ All hosts had equal scores, so no random run exchanged a role. From seed 100,000
 
 One was [2204](bug-2204-history-delays-a-majoritys-restart.md). The other, 100000191, has no follower, and is a gap in the checker's excuses. Two of four daemons paused for 14 s, and the other two restarted. The paused ones then waited `removal_timeout` for their lost generation, as documented,
 and a client that connected meanwhile got `no_quorum`. `find_late_abandonment` excuses that only if another generation was founded during the pause, for which two hosts are too few. The excuse was not widened.
+The seed has since taken another course. Its schedule is now an expected failure of [417](bug-417-replaced-generation.md), because the daemons could know of the lost ring and hold the hello.
 
 ### The retention check
 

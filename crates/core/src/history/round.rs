@@ -12,7 +12,7 @@ use super::matcher::NameKey;
 use super::outbox::Outbox;
 use super::reads::{Read, poll_reads};
 use super::segment::{Entry, compute_link};
-use super::window::Window;
+use super::window::{Window, count_pages_in_flight};
 use crate::format::datagram::Malformed;
 use crate::format::message_checksum::{is_message_checksum_valid, split_message_checksum};
 use crate::format::messages::history::{Filter, Selection, Shard, Span};
@@ -103,7 +103,7 @@ impl Round {
                 }
             }
         }
-        let (mut selection, mut reads) =
+        let (mut selection, mut parts) =
             (Selection { chain_start: span.after, filter, ..Selection::default() }, Vec::new());
         let preference = (context.config.address, context.random.u16(..).into());
         for (shard, stored) in spans_by_shard {
@@ -116,7 +116,20 @@ impl Round {
                     Shard::Holder(slot) => selection.partial_slots.push((slot, part)),
                     Shard::Log => {}
                 }
-                reads.push(Read::new(outbox, (address, directory.sources[&address].round_trip), shard, part));
+                parts.push(((address, directory.sources[&address].round_trip), shard, part));
+            }
+        }
+        // A read has one page in flight, so a long path needs several reads. A round trip that includes a repeated
+        // request is too long, so the median counts. See `journal/bug-2470-replay-on-long-paths.md`.
+        parts.sort_by_key(|&((_, round_trip), ..)| round_trip);
+        let page_count =
+            parts.get(parts.len() / 2).map_or(1, |&((_, round_trip), ..)| count_pages_in_flight(round_trip));
+        let mut reads = Vec::new();
+        for &(source, shard, Span { after, through }) in &parts {
+            let length = (through - after).div_ceil(page_count.div_ceil(parts.len() as u64));
+            for after in (after..through).step_by(length as usize) {
+                let span = Span { after, through: through.min(after.saturating_add(length)) };
+                reads.push(Read::new(outbox, source, shard, span));
             }
         }
         // Daemons that replay at the same time must not all begin with the same sources.

@@ -16,6 +16,11 @@ const MIN_TARGET_DELAY: Duration = Duration::from_millis(4);
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_INTERVAL_REPLY_COUNT: u32 = 4;
 
+/// Returns how many pages must be in flight to read one in each millisecond, which is a daemon's highest rate.
+pub(super) fn count_pages_in_flight(round_trip: Duration) -> u64 {
+    (round_trip.as_millis() as u64 + 1).min((MAX_WINDOW_BYTES / MAX_PAGE_BYTES) as u64)
+}
+
 pub(super) struct Window {
     /// The limit of the `max_bytes` of all unanswered requests together.
     pub byte_count: usize,

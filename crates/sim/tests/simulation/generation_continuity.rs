@@ -454,6 +454,19 @@ fn client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation
     assert_new_client_is_served(replace_generation(0, Fault::Pause, 5 * SECOND, false), Duration::ZERO);
 }
 
+/// Bug 417. No generation can be founded without the paused hosts, which do not count their pause as a wait for the ring.
+#[test]
+#[should_panic(expected = "the new client was disconnected")]
+fn client_that_connects_after_the_pause_outlasts_a_ring_that_was_lost_during_it() {
+    let mut simulation = Simulation::form_cluster(build_parameters(4));
+    simulation.run_for(SECOND);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0, 1]));
+    simulation.cluster.restart_daemons(&[2, 3]);
+    simulation.run_for(30 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    assert_new_client_is_served((simulation, 0), 5 * SECOND);
+}
+
 /// Bug 417. The silent host could still supply items.
 #[test]
 #[should_panic(expected = "timed out waiting until the daemon can bind connections")]

@@ -8,6 +8,7 @@ use ordercast_sim::{
     Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
+use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
@@ -731,4 +732,28 @@ fn burst_passes_an_uplink_shaper_of_125_kbit_s_that_passes_whole_batches() {
         }
         assert!(simulation.cluster.is_open(sender) && simulation.cluster.is_flushed(sender), "seed = {seed}");
     }
+}
+
+/// Bug 2470. The history of 6 MB has one shard on one daemon, and 32 KiB for each round trip would take 3 s.
+#[test]
+fn replay_on_a_long_path_has_several_pages_in_flight() {
+    let mut parameters = disable_followers(build_ring_parameters(3, 1));
+    parameters.network.delay = 8 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let [member, leaf] = [Role::RingMember, Role::Leaf].map(|role| simulation.cluster.list_hosts_with_role(role)[0]);
+    let sender = simulation.cluster.connect_client(member, "sender").unwrap();
+    for _ in 0..300 {
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 20_000));
+        simulation.run_for(2 * MILLISECOND);
+    }
+    let reader = simulation.cluster.connect_client(leaf, "reader").unwrap();
+    let request = SubscriptionRequest::Subscribe { start: Start::Oldest, targets: vec![Target::Group("g0")] };
+    simulation.cluster.request_subscription(reader, &request);
+    let start = simulation.cluster.get_time();
+    simulation.wait_until("the replay has ended", 10 * SECOND, |cluster| cluster.get_replay_end(reader).is_some());
+    let duration = simulation.cluster.get_time() - start;
+    assert_eq!(simulation.cluster.get_replay_extent(reader).1, 300);
+    assert!(duration < 1500 * MILLISECOND, "the replay took {duration:?}");
+    simulation.finish_run();
 }

@@ -1,0 +1,21 @@
+# 2470: a replay read 32 KiB for each round trip
+
+**Found by** the simulator, in the seeds 5100002070 and 5100002102: 2 of 2,400 new ones. Both have slow links, a round trip of 9 to 13 ms, and no followers.
+
+**Symptom.** Replays were still running 20 s after the last fault, at about 200 messages/s. Nothing was lost, but a reader of more than that never becomes current.
+
+**Cause.** A read has one page in flight. Many shards fill the window, but a cluster without followers has one, on as few as one daemon after a change of the ring.
+
+**Fix.** A round divides its spans until it has one page in flight for each millisecond of the round trip, and at most the 16 that fit the window. Below 1 ms, or with 16 shards, it has the same reads as before.
+
+| 6 MB from one daemon, at a round trip of 16 ms | Duration |
+| --- | --- |
+| One read | 3.3 s |
+| 16 reads | 0.67 s |
+
+**Failed first version.** Each source's own round trip decided. One that includes a repeated request is far too long, and `replay_tolerates_loss_and_reordering` timed out. The median of the round now decides.
+
+**What remains.** That test has little margin with either version. At 10% loss, its replay took over its limit of 20 s with 3 of 12 seeds before the fix, and 4 of 12 after it. The medians are 11 s.
+The likely cause is that timeouts shrink the window to one datagram.
+
+**Test.** `slow_links::replay_on_a_long_path_has_several_pages_in_flight` fails without the fix, and detects the mutation `serial-replay-reads`.
