@@ -1,4 +1,12 @@
 //! A daemon's phases: searching for a generation, participating in one, and stopping. It also routes datagrams.
+//!
+//! | State | Entered when |
+//! | --- | --- |
+//! | `Searching` | The process starts, or leaves its generation |
+//! | `Participating` | A generation admits the daemon, or it founds one |
+//! | `Stopped` | Its graceful stop is over. This state is final |
+//!
+//! Invariant: a daemon takes part in one generation at a time, and an incarnation acknowledges the items of only one.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -88,10 +96,9 @@ impl Lifecycle {
     pub fn get_presence(&self) -> Option<GenerationRecord> {
         let Some(participant) = self.get_participant() else { return self.previous_generation_record };
         let generation = participant.generation;
-        let generation_record =
-            participant.delivery.presence_position.map(|position| GenerationRecord::new(generation, position));
-        (generation_record.or(self.previous_generation_record))
-            .filter(|generation_record| generation_record.generation == generation && !participant.is_rolled_back())
+        let record = participant.delivery.presence_position.map(|position| GenerationRecord::new(generation, position));
+        (record.or(self.previous_generation_record))
+            .filter(|record| record.generation == generation && !participant.is_rolled_back())
     }
 
     #[inline]
@@ -156,11 +163,8 @@ impl Lifecycle {
             (Control::Offer { generation, position }, NodeState::Searching(_)) if !context.has_inherited_lease() => {
                 let mut participant =
                     Participant::new(context, join_request, &self.clients, source, generation, position);
-                if let Some(generation_record) = self
-                    .previous_generation_record
-                    .filter(|generation_record| generation_record.generation == generation)
-                {
-                    participant.identity.presence_position = generation_record.position;
+                if let Some(record) = self.previous_generation_record.filter(|record| record.generation == generation) {
+                    participant.identity.presence_position = record.position;
                 }
                 self.phase = NodeState::Participating(Box::new(participant));
             }
@@ -187,9 +191,8 @@ impl Lifecycle {
         self.admission.poll_output(context, &mut self.phase);
         let is_superseded = matches!(self.phase, NodeState::Searching(_)) && self.admission.poll_successor(context);
         let join_request = &self.admission.join_request;
-        let awaits_silent_hosts = self
-            .previous_generation_record
-            .is_some_and(|generation_record| context.now < self.started_at + generation_record.founding_delay);
+        let awaits_silent_hosts =
+            self.previous_generation_record.is_some_and(|record| context.now < self.started_at + record.founding_delay);
         if let NodeState::Searching(discovery) = &mut self.phase
             && !is_superseded
             && discovery.poll_founding(context, &self.hosts, join_request, awaits_silent_hosts)

@@ -123,7 +123,7 @@ impl Lifecycle {
             _ => Duration::ZERO,
         };
         self.previous_generation_record =
-            self.get_presence().map(|generation_record| GenerationRecord { founding_delay, ..generation_record });
+            self.get_presence().map(|record| GenerationRecord { founding_delay, ..record });
         self.phase = NodeState::Stopped;
     }
 

@@ -1,5 +1,15 @@
 //! A daemon's part in the replication: as a learner, a follower, a member, or a former one that still serves the log and
 //! its payloads.
+//!
+//! | Stage | Entered when |
+//! | --- | --- |
+//! | `None` | The incarnation starts, or a learner or follower loses its role |
+//! | `Learner` | A transfer of the replicated state begins |
+//! | `Follower` | A learner has the whole state, and gets a feed |
+//! | `Member` | The daemon founds a generation, or a decision includes a follower or a learner with the whole state |
+//! | `Retired` | A decision omits a member, or it learns of a later epoch |
+//!
+//! Invariant: no transfer returns an incarnation to an epoch in which it has voted.
 
 mod digest_check;
 mod echo_history;

@@ -1,4 +1,8 @@
 //! The state of one connection.
+//!
+//! It starts in `Handshake`, its first frame selects `Query` or `Session`, and each state can lead to `Ended`.
+//!
+//! Invariant: it never returns to an earlier state, and only a `Session` submits requests to the node.
 
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;

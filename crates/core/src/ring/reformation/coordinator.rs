@@ -1,4 +1,12 @@
 //! The proposer of a reformation: it collects pre-votes, promises and accepts, and chooses the next ring.
+//!
+//! | Phase | Ends when |
+//! | --- | --- |
+//! | `PreVote` | A quorum grants it. A planned reformation omits this phase |
+//! | `Prepare` | A quorum has promised, and the other members have too, are silent, or have exceeded the wait |
+//! | `Accept` | A majority has accepted, which decides the proposal |
+//!
+//! Invariant: a coordinator has one ballot and at most one proposal, which is an earlier accepted one if a promise has any.
 
 use std::time::Duration;
 
