@@ -10,13 +10,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The requests of one connection: their order, flow control, confirmation, and the wait of {@code
- * close}.
+ * The requests of a client: their order, flow control, confirmation, and the wait of {@code close}.
  *
  * <p>A request is queued, then partly written, then settled. A flush leaves the queue for the
  * confirmations instead. Invariant: only the first queued request is written, and it succeeds
  * exactly if its last byte is in the socket. Each request has a waiting thread, which bounds their
  * number.
+ *
+ * <p>The end of a connection fails them, unless the client resumes. They then wait for the next
+ * one.
  *
  * <p>Every method needs the monitor's lock.
  */
@@ -26,7 +28,14 @@ final class Channel {
   // After the silence deadline, a full receive buffer can hide the heartbeats.
   private static final double OVERDUE_POLL_INTERVAL_MS = 50;
 
-  final Session session;
+  /** Reconnects on behalf of a waiting request. */
+  interface Restorer {
+    /** Returns the time at which it must be called again, even without a change of the state. */
+    double restoreConnection() throws OrdercastException;
+  }
+
+  /** That of the current connection, or of the current or next attempt. */
+  Session session;
 
   /**
    * Whether a call has failed because of the connection's end, which close then does not report.
@@ -40,10 +49,17 @@ final class Channel {
   boolean hasUnsentChange;
 
   private final Monitor monitor;
-  private final Transport transport;
+  private final ConnectOptions options;
+  private Transport transport;
+  private PendingFrames pendingFrames = new Memberships();
 
-  /** Its pending joins precede the application's requests. */
-  private Memberships memberships = new Memberships();
+  /** Null unless the requests outlast their connection. */
+  private Resumption resumption;
+
+  private Restorer restorer = () -> Clock.NEVER;
+
+  /** Whether the owner has accepted the handshake. */
+  private boolean isOpen;
 
   private final Deque<Request> requests = new ArrayDeque<>();
   private Request partialRequest;
@@ -64,12 +80,47 @@ final class Channel {
   private long refusedCount;
   private boolean isClosing;
 
-  /** Starts to connect. */
-  Channel(ConnectOptions options, byte[] hello, Monitor monitor) {
+  Channel(ConnectOptions options, Monitor monitor) {
+    this.options = options;
     this.monitor = monitor;
     transport = new Transport(options, monitor);
     session = transport.session;
+  }
+
+  void enableResumption(Resumption resumption, Restorer restorer) {
+    this.resumption = resumption;
+    this.restorer = restorer;
+  }
+
+  void startConnection(byte[] hello) {
     transport.startConnection(hello, this::advanceRequests);
+  }
+
+  /** Closes the socket, and prepares the next connection. */
+  void resetConnection() {
+    transport.endConnection(new ClosedException(null));
+    advanceRequests();
+    List<Request> flushes = List.copyOf(confirmations.keySet());
+    for (int index = flushes.size() - 1; index >= 0; index--) {
+      requests.addFirst(flushes.get(index));
+    }
+    confirmations.clear();
+    transport = new Transport(options, monitor);
+    transport.session.earlierDenialCount = session.earlierDenialCount + session.getOwnDenialCount();
+    transport.session.reportedDenialCount = session.reportedDenialCount;
+    session = transport.session;
+    if (isClosing) {
+      session.discardEvents();
+    }
+    isOpen = false;
+    flushTargetBytes = 0;
+    flushRequestedBytes = 0;
+    lastSendBytes = 0;
+    refusedCount = 0;
+  }
+
+  boolean isWriteClosed() {
+    return transport.isWriteClosed();
   }
 
   double getHandshakeDeadline() {
@@ -82,9 +133,12 @@ final class Channel {
     return session.member != null || session.endError != null;
   }
 
-  void startRejoin(Memberships memberships) {
-    this.memberships = memberships;
-    memberships.startRejoin();
+  /** Starts to write requests, after the handshake. */
+  void openConnection(PendingFrames pendingFrames) {
+    this.pendingFrames = pendingFrames;
+    isOpen = true;
+    isEndReported = false;
+    hasUnsentChange = false;
     advanceRequests();
   }
 
@@ -151,7 +205,7 @@ final class Channel {
       refusal = writeFrames();
     }
     while (refusal != null
-        && session.isReceiveBufferFull()
+        && isBlockedByEvents()
         && partialRequest == null
         && !requests.isEmpty()) {
       settleRequest(requests.element(), new ReceiveBufferFullException("the unreceived events"));
@@ -170,21 +224,28 @@ final class Channel {
     session.discardEvents();
     advanceRequests();
     boolean isExpired = false;
-    while (!requests.isEmpty() || session.confirmedBytes < lastSendBytes) {
-      if (session.endError != null) {
+    while (hasUnconfirmedSend()) {
+      if (session.endError != null && resumption == null) {
         throw session.endError.withCurrentStackTrace();
+      }
+      double wakeupTime = restorer.restoreConnection();
+      if (!hasUnconfirmedSend()) {
+        break;
       }
       if (isExpired) {
         throw createCloseTimeout("within timeout = " + timeout);
       }
       try {
-        awaitChange(deadline);
+        awaitChange(Math.min(deadline, wakeupTime));
       } catch (InterruptedException interrupt) {
         Thread.currentThread().interrupt();
         throw createCloseTimeout("before the thread was interrupted");
       }
       isExpired = Clock.readTime() >= deadline;
       pollSocket();
+    }
+    if (resumption != null && resumption.takeUnreportedOutcome()) {
+      throw new OutcomeUnknownException(resumption.unknownSends);
     }
     session.throwUnreportedDenials();
   }
@@ -201,6 +262,8 @@ final class Channel {
   /** Closes the socket at once, and fails the waiting requests. */
   void disconnect() {
     isClosing = true;
+    resumption = null;
+    restorer = () -> Clock.NEVER;
     transport.endConnection(new ClosedException(null));
     session.discardEvents();
     advanceRequests();
@@ -211,35 +274,64 @@ final class Channel {
         "the sends were not confirmed " + limit + ", and can be lost");
   }
 
+  private boolean hasUnconfirmedSend() {
+    return !requests.isEmpty()
+        || session.confirmedBytes < lastSendBytes
+        || resumption != null && !resumption.sends.isConfirmed(session);
+  }
+
+  /** The restorer makes space in the buffer of a connection that has ended. */
+  private boolean isBlockedByEvents() {
+    return session.isReceiveBufferFull() && (resumption == null || !transport.isWriteClosed());
+  }
+
   private void awaitRequest(Request request, double deadline, Duration timeout)
       throws InterruptedException {
-    boolean isInterrupted = false;
-    double remainingDeadline = deadline;
+    InterruptedException interrupt = null;
     while (!request.isSettled) {
+      double wakeupTime = restoreConnection(request);
+      if (request.isSettled) {
+        break;
+      }
       // A partly written frame cannot be withdrawn, so only the silence timeout bounds the wait for
       // it.
-      if (request != partialRequest && Clock.readTime() >= remainingDeadline) {
-        remainingDeadline = Clock.NEVER;
+      boolean isPartial = request == partialRequest;
+      if (!isPartial && interrupt != null) {
+        removeRequest(request);
+        advanceRequests();
+        throw interrupt;
+      }
+      double expiryTime = isPartial || request.isExpired ? Clock.NEVER : deadline;
+      if (Clock.readTime() >= expiryTime) {
         expireRequest(request, timeout);
         continue;
       }
       try {
-        awaitChange(request == partialRequest ? Clock.NEVER : remainingDeadline);
-      } catch (InterruptedException interrupt) {
-        if (!request.isSettled && request != partialRequest) {
-          removeRequest(request);
-          advanceRequests();
-          throw interrupt;
-        }
-        isInterrupted = true;
+        awaitChange(Math.min(expiryTime, wakeupTime));
+      } catch (InterruptedException newInterrupt) {
+        interrupt = newInterrupt;
       }
     }
-    if (isInterrupted) {
+    if (interrupt != null) {
       Thread.currentThread().interrupt();
     }
   }
 
+  /** A failure settles {@code request}. */
+  private double restoreConnection(Request request) {
+    try {
+      return restorer.restoreConnection();
+    } catch (OrdercastException error) {
+      if (!request.isSettled) {
+        settleRequest(request, error);
+        advanceRequests();
+      }
+      return Clock.NEVER;
+    }
+  }
+
   private void expireRequest(Request request, Duration timeout) {
+    request.isExpired = true;
     if (request.frame != null) {
       expiredRequests.add(request);
     } else {
@@ -260,6 +352,10 @@ final class Channel {
       if (partialRequest != null) {
         settleRequest(partialRequest, null);
       }
+      settleLocalRequests();
+      if (!isOpen) {
+        break;
+      }
       if (isFlushFrameDue()) {
         if (!transport.startFrame(Frames.encodeFlush(refusedCount))) {
           break;
@@ -272,36 +368,82 @@ final class Channel {
         settleRequest(request, null);
         continue;
       }
-      byte[] join = memberships.getDueJoin(request != null);
-      if (join == null && request == null) {
+      byte[] dueFrame = pendingFrames.getDueFrame(request != null);
+      if (dueFrame == null && request == null) {
         return null;
       }
-      if (join == null && memberships.hasPendingJoin()) {
+      if (dueFrame == null && pendingFrames.hasPendingFrame()) {
+        if (resumption != null) {
+          return RefusedException.Reason.RECONNECTING;
+        }
         settleRequest(request, new ReceiveBufferFullException("the views of the repeated joins"));
         continue;
       }
-      byte[] frame = join != null ? join : request.frame;
+      byte[] frame = dueFrame != null ? dueFrame : request.frame;
       if (frame == null) {
         awaitConfirmation(request);
         continue;
       }
       RefusedException.Reason refusal = session.getRefusal(frame);
+      long requestIndex = session.requestCount;
+      long endBytes = session.sentBytes + Frames.getCostBytes(frame);
       if (refusal != null) {
         return refusal;
       } else if (!transport.startFrame(frame)) {
         break;
-      } else if (join != null) {
-        memberships.markJoinWritten();
+      } else if (dueFrame != null) {
+        pendingFrames.markFrameWritten(requestIndex, endBytes);
+        lastSendBytes = Frames.isSend(frame) ? endBytes : lastSendBytes;
       } else {
         partialRequest = request;
         expiredRequests.remove(request);
       }
     }
-    if (transport.isWriteClosed()) {
+    return handleBlockedWrite();
+  }
+
+  private RefusedException.Reason handleBlockedWrite() {
+    if (transport.isWriteClosed() && resumption == null) {
       failQueuedRequests();
       return null;
     }
+    if (transport.isWriteClosed() && partialRequest != null) {
+      // The daemon discards the incomplete frame, so the request is queued again.
+      if (partialRequest.isExpired) {
+        expiredRequests.add(partialRequest);
+      }
+      partialRequest = null;
+      monitor.signalChange();
+    }
+    settleLocalRequests();
+    if (!isWritable()) {
+      return requests.isEmpty() ? null : RefusedException.Reason.RECONNECTING;
+    }
     return transport.isWriteStalled() ? RefusedException.Reason.SEND_WINDOW_FULL : null;
+  }
+
+  private boolean isWritable() {
+    return isOpen && !transport.isWriteClosed();
+  }
+
+  /** Settles the first requests of a resuming client while their results need no daemon. */
+  private void settleLocalRequests() {
+    if (resumption == null) {
+      return;
+    }
+    resumption.applyOutcome(session);
+    while (partialRequest == null && !requests.isEmpty()) {
+      Request request = requests.element();
+      if (request.isRedundant()) {
+        settleRequest(request, null);
+      } else if (resumption.takeUnreportedOutcome()) {
+        settleRequest(request, new OutcomeUnknownException(resumption.unknownSends));
+      } else if (request.frame == null && !isWritable() && resumption.isIdle(session)) {
+        settleRequest(request, session.takeDenialError(request.reportedDenialCount));
+      } else {
+        return;
+      }
+    }
   }
 
   private boolean isFlushFrameDue() {
@@ -312,7 +454,7 @@ final class Channel {
 
   private void failQueuedRequests() {
     // A flush succeeds if the connection has ordered everything before its end.
-    boolean isComplete = !hasUnsentChange && !memberships.hasPendingJoin();
+    boolean isComplete = isOpen && !hasUnsentChange && !pendingFrames.hasPendingFrame();
     for (Request request = requests.peek(); request != null; request = requests.peek()) {
       if (request.frame == null && isComplete) {
         awaitConfirmation(request);
@@ -344,9 +486,9 @@ final class Channel {
     for (Request flush : List.copyOf(confirmations.keySet())) {
       if (session.confirmedBytes >= confirmations.get(flush)) {
         settleRequest(flush, session.takeDenialError(flush.reportedDenialCount));
-      } else if (session.endError != null) {
+      } else if (session.endError != null && resumption == null) {
         settleRequest(flush, session.endError);
-      } else if (session.isReceiveBufferFull()) {
+      } else if (isBlockedByEvents()) {
         settleRequest(flush, new ReceiveBufferFullException("the unreceived events"));
       }
     }

@@ -21,6 +21,7 @@ public final class ConnectOptions {
   final int receiveLimitBytes;
 
   final Duration timeout;
+  final boolean resumes;
 
   private ConnectOptions(Builder builder) {
     socketPath = builder.socketPath == null ? getDefaultSocketPath() : builder.socketPath;
@@ -28,6 +29,7 @@ public final class ConnectOptions {
     receivesOwnMessages = builder.receivesOwnMessages;
     receiveLimitBytes = builder.receiveLimitBytes;
     timeout = builder.timeout;
+    resumes = builder.resumes;
   }
 
   /** Returns a builder with the default settings. */
@@ -59,6 +61,7 @@ public final class ConnectOptions {
     private boolean receivesOwnMessages = true;
     private int receiveLimitBytes;
     private Duration timeout = Duration.ofSeconds(10);
+    private boolean resumes;
 
     private Builder() {}
 
@@ -103,6 +106,15 @@ public final class ConnectOptions {
     public Builder timeout(Duration timeout) {
       Clock.convertTimeout(timeout);
       this.timeout = timeout;
+      return this;
+    }
+
+    /**
+     * Sets whether a {@link ReconnectingConnection} receives the messages that it has missed, and
+     * sends its unordered ones again, by default false. Its requests then also connect.
+     */
+    public Builder resume(boolean resume) {
+      resumes = resume;
       return this;
     }
 

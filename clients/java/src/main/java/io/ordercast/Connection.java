@@ -30,10 +30,14 @@ public final class Connection implements AutoCloseable {
   private final Member member;
   private boolean isClosed;
 
+  /** The joins and subscriptions that are accepted or still wait. */
+  private long joinCount;
+
   private Connection(Monitor monitor, Channel channel) {
     this.monitor = monitor;
     this.channel = channel;
     member = channel.session.member;
+    channel.openConnection(new Memberships());
   }
 
   /** Connects with the default settings. */
@@ -50,11 +54,15 @@ public final class Connection implements AutoCloseable {
    */
   public static Connection connect(ConnectOptions options)
       throws OrdercastException, InterruptedException {
+    if (options.resumes) {
+      throw new IllegalArgumentException("resume is true, which needs a ReconnectingConnection");
+    }
     byte[] hello = Frames.encodeHello(options, options.name, false);
     Monitor monitor = new Monitor();
     return monitor.runCall(
         () -> {
-          Channel channel = new Channel(options, hello, monitor);
+          Channel channel = new Channel(options, monitor);
+          channel.startConnection(hello);
           try {
             while (!channel.isHandshakeComplete()) {
               monitor.awaitChange(channel.getHandshakeDeadline());
@@ -114,7 +122,7 @@ public final class Connection implements AutoCloseable {
    * Like {@link #join(String)}, but refused if the send window is still full after {@code timeout}.
    */
   public void join(String group, Duration timeout) throws OrdercastException, InterruptedException {
-    submitRequest(Frames.encodeMembershipChange(Frames.JOIN, group), timeout);
+    submitJoin(Frames.encodeChange(new Target.Group(group), true), Start.NOW, timeout);
   }
 
   /** Requests to leave {@code group}. A view follows if the connection is a member. */
@@ -128,7 +136,30 @@ public final class Connection implements AutoCloseable {
    */
   public void leave(String group, Duration timeout)
       throws OrdercastException, InterruptedException {
-    submitRequest(Frames.encodeMembershipChange(Frames.LEAVE, group), timeout);
+    submitRequest(Frames.encodeChange(new Target.Group(group), false), timeout);
+  }
+
+  /**
+   * Joins the groups and subscribes to the prefixes of {@code targets}, with no message ordered
+   * between them. A {@code start} in the past must precede every other join and subscription. The
+   * messages since then are replayed, or {@link Event.HistoryUnavailable} reports a gap.
+   */
+  public void subscribe(Start start, List<? extends Target> targets)
+      throws OrdercastException, InterruptedException {
+    submitJoin(Frames.encodeSubscribe(start, targets), start, Clock.NO_TIMEOUT);
+  }
+
+  /** Ends a subscription. {@link Event.Unsubscribed} follows if the connection has it. */
+  public void unsubscribe(Target.Prefix prefix) throws OrdercastException, InterruptedException {
+    submitRequest(Frames.encodeChange(prefix, false), Clock.NO_TIMEOUT);
+  }
+
+  /**
+   * Returns the cursor after which a later subscription misses and repeats nothing. It covers the
+   * received events, and also advances with each {@link Event.Progress}.
+   */
+  public Optional<Cursor> getLastCursor() {
+    return monitor.readState(() -> Optional.ofNullable(channel.session.lastCursor));
   }
 
   /**
@@ -216,6 +247,34 @@ public final class Connection implements AutoCloseable {
         () -> {
           channel.submitRequest(new Request(frame), timeout);
           return null;
+        });
+  }
+
+  private void submitJoin(byte[] frame, Start start, Duration timeout)
+      throws OrdercastException, InterruptedException {
+    Request request =
+        new Request(frame) {
+          @Override
+          OrdercastException complete(OrdercastException failure) {
+            if (failure == null && start.cursor != null) {
+              channel.session.lastCursor = start.cursor;
+            }
+            return failure;
+          }
+        };
+    monitor.runCall(
+        () -> {
+          if (start != Start.NOW && joinCount > 0) {
+            throw new IllegalArgumentException(
+                "start is " + start + ", so the call must precede every other join");
+          }
+          joinCount++;
+          try {
+            channel.submitRequest(request, timeout);
+            return null;
+          } finally {
+            joinCount -= request.isSettled && request.error == null ? 0 : 1;
+          }
         });
   }
 

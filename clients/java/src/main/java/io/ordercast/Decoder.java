@@ -61,13 +61,29 @@ final class Decoder {
   Event decodeEvent(ByteBuffer frame) throws SendDeniedException {
     byte type = frame.get();
     return switch (type) {
-      case Frames.MESSAGE -> decodeMessage(frame);
+      case Frames.MESSAGE, Frames.REPLAYED -> decodeMessage(frame, type == Frames.REPLAYED);
       case Frames.VIEW -> decodeView(frame);
       case Frames.JOIN_REFUSED -> {
         var reason = readEnum(frame, Event.JoinRefused.Reason.values(), "reason");
         yield new Event.JoinRefused(readRest(frame), reason);
       }
       case Frames.TAIL_MARKER -> new Event.TailMarker();
+      case Frames.SUBSCRIPTION -> {
+        long position = frame.getLong();
+        yield readBoolean(frame, "is_subscribed")
+            ? new Event.Subscribed(position, readPrefix(frame))
+            : new Event.Unsubscribed(position, readPrefix(frame));
+      }
+      case Frames.SUBSCRIPTION_REFUSED -> {
+        var reason = readEnum(frame, Event.JoinRefused.Reason.values(), "reason");
+        yield new Event.SubscriptionRefused(readPrefix(frame), reason);
+      }
+      case Frames.PROGRESS ->
+          new Event.Progress(
+              new Cursor(generation, frame.getLong()), readBoolean(frame, "is_replaying"));
+      case Frames.HISTORY_UNAVAILABLE ->
+          new Event.HistoryUnavailable(
+              readEnum(frame, Event.HistoryUnavailable.Reason.values(), "reason"));
       case Frames.SEND_DENIED -> {
         long sendIndex = frame.getLong();
         throw new SendDeniedException(readRest(frame), sendIndex);
@@ -81,11 +97,12 @@ final class Decoder {
     };
   }
 
-  private Event decodeMessage(ByteBuffer body) {
+  private Event decodeMessage(ByteBuffer body, boolean isReplayed) {
     Cursor cursor = new Cursor(generation, body.getLong());
     Envelope envelope = readEnvelope(body);
     byte[] payload = Arrays.copyOfRange(body.array(), body.position(), body.limit());
-    return new Event.Message(cursor, envelope.sender, envelope.service, envelope.groups, payload);
+    return new Event.Message(
+        cursor, envelope.sender, envelope.service, envelope.groups, payload, isReplayed);
   }
 
   private Envelope readEnvelope(ByteBuffer body) {
@@ -125,6 +142,10 @@ final class Decoder {
       throw new IllegalArgumentException("a member exceeds its list of " + byteCount + " bytes");
     }
     return Collections.unmodifiableList(members);
+  }
+
+  private static Target.Prefix readPrefix(ByteBuffer body) {
+    return new Target.Prefix(readName(body), body.getInt(), body.getInt());
   }
 
   private static Member readMember(ByteBuffer body) {

@@ -9,8 +9,15 @@ public sealed interface Event extends ReconnectingEvent {
    *
    * @param groups all destinations of the message, whether or not this connection has joined them
    * @param payload an array that belongs to the application
+   * @param isReplayed whether it comes from the history
    */
-  record Message(Cursor cursor, Member sender, Service service, List<String> groups, byte[] payload)
+  record Message(
+      Cursor cursor,
+      Member sender,
+      Service service,
+      List<String> groups,
+      byte[] payload,
+      boolean isReplayed)
       implements Event {}
 
   /**
@@ -54,4 +61,27 @@ public sealed interface Event extends ReconnectingEvent {
    * notice follow.
    */
   record TailMarker() implements Event {}
+
+  /** The messages of {@code prefix} after {@code position} follow. That position is no cursor. */
+  record Subscribed(long position, Target.Prefix prefix) implements Event {}
+
+  /** The messages of {@code prefix} end at {@code position}. */
+  record Unsubscribed(long position, Target.Prefix prefix) implements Event {}
+
+  /** A subscription that had no effect. The connection stays usable. */
+  record SubscriptionRefused(Target.Prefix prefix, JoinRefused.Reason reason) implements Event {}
+
+  /** The connection has had every event up to {@code cursor}. It arrives every few seconds. */
+  record Progress(Cursor cursor, boolean isReplaying) implements Event {}
+
+  /** <b>Messages are missing.</b> The replay has ended, and the live events follow. */
+  record HistoryUnavailable(Reason reason) implements Event {
+    /** Why the history lacks messages. */
+    public enum Reason {
+      EXPIRED,
+      LOST,
+      OTHER_GENERATION,
+      FUTURE_POSITION
+    }
+  }
 }

@@ -8,8 +8,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
-/** The groups of a reconnecting connection, and the pace of its repeated joins. It does no I/O. */
-final class Memberships {
+/**
+ * The groups and prefixes of a reconnecting connection, and the pace of its repeated joins. It does
+ * no I/O.
+ */
+final class Memberships implements PendingFrames {
   // Each join's view lists the whole group, so the views of unpaced joins can exceed the receive
   // limit.
   private static final int MAX_JOIN_WINDOW = 256;
@@ -17,7 +20,7 @@ final class Memberships {
   // three in a row.
   private static final int MIN_UNPACED_JOIN_WINDOW = 16;
 
-  /** The written joins of one group whose view or refusal the application has not received. */
+  /** The written joins of one target whose view or refusal the application has not received. */
   private static final class UnansweredJoins {
     int count;
 
@@ -25,59 +28,79 @@ final class Memberships {
     int repeatedCount;
   }
 
+  /**
+   * The connection has left {@code target} or was refused, and has no unanswered join of it.
+   *
+   * @param isRefused whether it has ceased to be a target, because its latest join was refused
+   */
+  record Removal(Target target, boolean isRefused) {}
+
   /** In the order of their joins. */
-  private final Set<String> groups = new LinkedHashSet<>();
+  private final Set<Target> targets = new LinkedHashSet<>();
 
-  /** Those of the groups with a refusal that can belong to the latest join or to an earlier one. */
-  private final Set<String> refusedGroups = new HashSet<>();
+  /**
+   * Those of the targets with a refusal that can belong to the latest join or to an earlier one.
+   */
+  private final Set<Target> refusedTargets = new HashSet<>();
 
-  /** The groups that the current connection has yet to join. */
-  private Queue<String> pendingGroups = new ArrayDeque<>();
+  /** The targets that the current connection has yet to join. */
+  private Queue<Target> pendingTargets = new ArrayDeque<>();
 
-  private final Map<String, UnansweredJoins> unansweredJoins = new HashMap<>();
+  private final Map<Target, UnansweredJoins> unansweredJoins = new HashMap<>();
   private int joinWindow = MAX_JOIN_WINDOW;
   private boolean isRejoining;
 
-  boolean hasPendingJoin() {
-    return !pendingGroups.isEmpty();
+  Set<Target> getTargets() {
+    return targets;
+  }
+
+  @Override
+  public boolean hasPendingFrame() {
+    return !pendingTargets.isEmpty();
   }
 
   void startRejoin() {
-    pendingGroups = new ArrayDeque<>(groups);
-    isRejoining = hasPendingJoin();
+    pendingTargets = new ArrayDeque<>(targets);
+    isRejoining = hasPendingFrame();
     unansweredJoins.clear();
-    refusedGroups.clear();
+    refusedTargets.clear();
   }
 
-  /**
-   * Returns a frame or null. A request need not wait for the receipt of views, unless rejoins keep
-   * overflowing.
-   */
-  byte[] getDueJoin(boolean isBeforeRequest) {
+  /** A request need not wait for the receipt of views, unless rejoins keep overflowing. */
+  @Override
+  public byte[] getDueFrame(boolean isBeforeRequest) {
     boolean isUnpaced = isBeforeRequest && joinWindow >= MIN_UNPACED_JOIN_WINDOW;
-    boolean isDue = hasPendingJoin() && (isUnpaced || unansweredJoins.size() < joinWindow);
-    return isDue ? Frames.encodeMembershipChange(Frames.JOIN, pendingGroups.element()) : null;
+    boolean isDue = hasPendingFrame() && (isUnpaced || unansweredJoins.size() < joinWindow);
+    return isDue ? Frames.encodeChange(pendingTargets.element(), true) : null;
   }
 
-  void markJoinWritten() {
-    recordJoin(pendingGroups.remove());
+  @Override
+  public void markFrameWritten(long requestIndex, long endBytes) {
+    recordJoin(pendingTargets.remove());
+  }
+
+  /** The caller joins them, and records each join. */
+  Queue<Target> takePendingTargets() {
+    Queue<Target> takenTargets = pendingTargets;
+    pendingTargets = new ArrayDeque<>();
+    return takenTargets;
   }
 
   /**
-   * Returns whether the application's latest request for {@code group} is a join that is not known
+   * Returns whether the application's latest request for {@code target} is a join that is not known
    * to be refused.
    */
-  boolean isJoined(String group) {
-    return groups.contains(group) && !refusedGroups.contains(group);
+  boolean isJoined(Target target) {
+    return targets.contains(target) && !refusedTargets.contains(target);
   }
 
   /** Records a join or leave of the application, which no earlier refusal may undo. */
-  void recordChange(String group, boolean isJoin) {
-    refusedGroups.remove(group);
+  void recordChange(Target target, boolean isJoin) {
+    refusedTargets.remove(target);
     if (isJoin) {
-      groups.add(group);
+      targets.add(target);
     } else {
-      groups.remove(group);
+      targets.remove(target);
     }
   }
 
@@ -85,10 +108,10 @@ final class Memberships {
    * Records a join that the current connection has written, or has failed to write because it has
    * ended.
    */
-  void recordJoin(String group) {
-    UnansweredJoins joins = unansweredJoins.computeIfAbsent(group, key -> new UnansweredJoins());
+  void recordJoin(Target target) {
+    UnansweredJoins joins = unansweredJoins.computeIfAbsent(target, key -> new UnansweredJoins());
     joins.count++;
-    if (refusedGroups.contains(group)) {
+    if (refusedTargets.contains(target)) {
       joins.repeatedCount++;
     }
   }
@@ -100,29 +123,26 @@ final class Memberships {
     }
   }
 
-  /**
-   * Returns a group that is no longer joined, because {@code event} shows that its latest join was
-   * refused, or null.
-   */
-  String handleEvent(Event event, long ownId) {
+  /** Returns null if {@code event} shows no removal. */
+  Removal handleEvent(Event event, long ownId) {
     if (event instanceof Event.JoinRefused refusal) {
-      recordAnswer(refusal.group());
-      if (groups.contains(refusal.group())) {
-        refusedGroups.add(refusal.group());
+      return handleRefusal(new Target.Group(refusal.group()));
+    } else if (event instanceof Event.SubscriptionRefused refusal) {
+      return handleRefusal(refusal.prefix());
+    } else if (event instanceof Event.Subscribed subscription) {
+      recordAnswer(subscription.prefix());
+    } else if (event instanceof Event.Unsubscribed subscription) {
+      return checkRemoval(subscription.prefix());
+    } else if (event instanceof Event.View view) {
+      if (!view.snapshot().isEmpty()) {
+        recordAnswer(new Target.Group(view.group()));
+      } else if (view.cause() == Event.View.Cause.LEAVE
+          && view.changed().stream().anyMatch(member -> member.connectionId() == ownId)) {
+        // A refusal can overtake the views of an earlier join and leave.
+        return checkRemoval(new Target.Group(view.group()));
       }
-      return removeRefusedGroup(refusal.group());
     }
-    if (!(event instanceof Event.View view)) {
-      return null;
-    }
-    if (!view.snapshot().isEmpty()) {
-      recordAnswer(view.group());
-    }
-    // A refusal can overtake the views of an earlier join and leave.
-    boolean isOwnLeave =
-        view.cause() == Event.View.Cause.LEAVE
-            && view.changed().stream().anyMatch(member -> member.connectionId() == ownId);
-    return isOwnLeave ? removeRefusedGroup(view.group()) : null;
+    return null;
   }
 
   /**
@@ -130,21 +150,32 @@ final class Memberships {
    * follows handleEvent.
    */
   boolean isSuperseded(Event.View view) {
-    UnansweredJoins joins = unansweredJoins.get(view.group());
+    UnansweredJoins joins = unansweredJoins.get(new Target.Group(view.group()));
     return !view.snapshot().isEmpty() && joins != null && joins.count > joins.repeatedCount;
   }
 
-  private String removeRefusedGroup(String group) {
-    if (unansweredJoins.containsKey(group) || !refusedGroups.contains(group)) {
-      return null;
+  private Removal handleRefusal(Target target) {
+    recordAnswer(target);
+    if (targets.contains(target)) {
+      refusedTargets.add(target);
     }
-    recordChange(group, false);
-    return group;
+    return checkRemoval(target);
   }
 
-  private void recordAnswer(String group) {
-    unansweredJoins.computeIfPresent(group, (key, joins) -> --joins.count == 0 ? null : joins);
-    if (unansweredJoins.isEmpty() && !hasPendingJoin()) {
+  private Removal checkRemoval(Target target) {
+    if (unansweredJoins.containsKey(target)) {
+      return null;
+    }
+    boolean isRefused = refusedTargets.contains(target);
+    if (isRefused) {
+      recordChange(target, false);
+    }
+    return new Removal(target, isRefused);
+  }
+
+  private void recordAnswer(Target target) {
+    unansweredJoins.computeIfPresent(target, (key, joins) -> --joins.count == 0 ? null : joins);
+    if (unansweredJoins.isEmpty() && !hasPendingFrame()) {
       joinWindow = MAX_JOIN_WINDOW;
       isRejoining = false;
     }

@@ -9,11 +9,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * A connection that reconnects, rejoins its groups and takes part in leader elections. It never
- * resends a message.
+ * A connection that reconnects, rejoins its groups and takes part in leader elections. Threads and
+ * interrupts are as on a {@link Connection}.
  *
- * <p>Only {@code receive} connects and renews leases, so even a program that only sends must
- * receive. Threads and interrupts are as on a {@link Connection}.
+ * <p>By default it never resends a message, and only {@code receive} connects, so even a program
+ * that only sends must receive. With {@link ConnectOptions.Builder#resume}, it misses no message
+ * and sends each exactly once, and {@code send}, {@code flush} and {@code close} connect too. Only
+ * {@code receive} renews leases.
  */
 public final class ReconnectingConnection implements AutoCloseable {
   /** The lease of {@link #joinElection(String)}. */
@@ -68,7 +70,8 @@ public final class ReconnectingConnection implements AutoCloseable {
    * increases across all connections.
    *
    * @throws NotConnectedException from the end of a connection until the next {@link
-   *     ReconnectingEvent.Connected}
+   *     ReconnectingEvent.Connected}. A resuming connection instead waits, and is refused after
+   *     {@code timeout}
    */
   public long send(Service service, List<String> groups, byte[] payload, Duration timeout)
       throws OrdercastException, InterruptedException {
@@ -78,8 +81,8 @@ public final class ReconnectingConnection implements AutoCloseable {
   }
 
   /**
-   * Like {@link Connection#flush()}, for the current connection. It does not cover earlier unknown
-   * sends.
+   * Like {@link Connection#flush()}, for the current connection, or if it resumes, for as many as
+   * it takes. It does not cover earlier unknown sends.
    */
   public void flush() throws OrdercastException, InterruptedException {
     flush(Clock.NO_TIMEOUT);
@@ -103,7 +106,7 @@ public final class ReconnectingConnection implements AutoCloseable {
    */
   public void join(String group, Duration timeout) throws OrdercastException, InterruptedException {
     validateApplicationGroup(group);
-    changeMembership(Frames.JOIN, group, timeout);
+    changeMembership(new Target.Group(group), true, timeout);
   }
 
   /** Leaves {@code group}, and does not join it on later connections. */
@@ -118,7 +121,37 @@ public final class ReconnectingConnection implements AutoCloseable {
   public void leave(String group, Duration timeout)
       throws OrdercastException, InterruptedException {
     validateApplicationGroup(group);
-    changeMembership(Frames.LEAVE, group, timeout);
+    changeMembership(new Target.Group(group), false, timeout);
+  }
+
+  /**
+   * Like {@link Connection#subscribe} and {@link #join(String)}. A {@code start} in the past needs
+   * the option {@code resume}, and the call must then be the first.
+   */
+  public void subscribe(Start start, List<? extends Target> targets)
+      throws OrdercastException, InterruptedException {
+    List<Target> copiedTargets = List.copyOf(targets);
+    byte[] frame = Frames.encodeSubscribe(start, copiedTargets);
+    for (Target target : copiedTargets) {
+      if (target instanceof Target.Group group) {
+        validateApplicationGroup(group.name());
+      }
+    }
+    monitor.runCall(
+        () -> {
+          reconnector.subscribe(frame, start, copiedTargets);
+          return null;
+        });
+  }
+
+  /** Like {@link #leave(String)}, for a prefix. */
+  public void unsubscribe(Target.Prefix prefix) throws OrdercastException, InterruptedException {
+    changeMembership(prefix, false, Clock.NO_TIMEOUT);
+  }
+
+  /** See {@link Connection#getLastCursor}. With {@code resume}, it outlasts each connection. */
+  public Optional<Cursor> getLastCursor() {
+    return Optional.ofNullable(monitor.readState(reconnector::getLastCursor));
   }
 
   /** See {@link Connection#getMembers}. */
@@ -158,7 +191,8 @@ public final class ReconnectingConnection implements AutoCloseable {
    * lease.
    */
   public void leaveElection(String name) throws OrdercastException, InterruptedException {
-    changeMembership(Frames.LEAVE, name.concat(Elections.GROUP_SUFFIX), Clock.NO_TIMEOUT);
+    changeMembership(
+        new Target.Group(name.concat(Elections.GROUP_SUFFIX)), false, Clock.NO_TIMEOUT);
   }
 
   /**
@@ -204,11 +238,11 @@ public final class ReconnectingConnection implements AutoCloseable {
     }
   }
 
-  private void changeMembership(byte type, String group, Duration timeout)
+  private void changeMembership(Target target, boolean isJoin, Duration timeout)
       throws OrdercastException, InterruptedException {
     monitor.runCall(
         () -> {
-          reconnector.changeMembership(type, group, timeout);
+          reconnector.changeMembership(target, isJoin, timeout);
           return null;
         });
   }

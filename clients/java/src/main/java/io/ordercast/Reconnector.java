@@ -1,20 +1,15 @@
 package io.ordercast;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.stream.LongStream;
 
 /**
- * The state of a reconnecting connection. Only {@link #awaitEvent} and {@link #close} move it
- * between its states.
+ * The state of a reconnecting connection. A receive moves it between its states, and if it resumes,
+ * so does a waiting request.
  *
- * <p>States: waiting for the retry time (no channel), connecting (a channel, no member), connected,
- * and closed. Invariant: each connection has its own channel, so no request continues on a later
- * connection.
+ * <p>States: waiting for the retry time, connecting, connected (a member), and closed.
  *
  * <p>Every method needs the monitor's lock.
  */
@@ -27,45 +22,48 @@ final class Reconnector {
   private final Monitor monitor;
   private final Memberships memberships = new Memberships();
 
-  /** The library's own events: at most two for each term, and one for each connection. */
-  private final Queue<ReconnectingEvent> events = new ArrayDeque<>();
-
+  private final EventQueue events = new EventQueue();
   private final Elections elections = new Elections(this::queueEvent);
+  private final SendLog sends;
+  private final Channel channel;
 
-  /**
-   * For each of the latest sends that is not known to be ordered, the sent bytes after it. The
-   * window bounds them.
-   */
-  private final Queue<Long> unconfirmedOffsets = new ArrayDeque<>();
+  /** Null without the option. */
+  private final Resumption resumption;
 
-  private Channel channel;
   private Member member;
+  private boolean isConnecting;
   private boolean isClosed;
   private double retryTime;
   private double retryDelayMs = MIN_RETRY_DELAY_MS;
   private String reportedFailure;
 
-  /** Whether a call has failed because of the end of the last connection. */
-  private boolean isLossReported;
-
-  private long nextSendId;
-
   Reconnector(ConnectOptions options, byte[] hello, Monitor monitor) {
     this.options = options;
     this.hello = hello;
     this.monitor = monitor;
+    sends = new SendLog(options.resumes);
+    channel = new Channel(options, monitor);
+    resumption = options.resumes ? new Resumption(memberships, sends) : null;
+    if (resumption != null) {
+      channel.enableResumption(resumption, this::restoreConnection);
+    }
   }
 
   Optional<Member> getMember() {
-    return Optional.ofNullable(member);
+    return Optional.ofNullable(isClosed ? null : member);
   }
 
   Optional<List<Member>> getMembers(String group) {
-    return member == null ? Optional.empty() : channel.session.getMembers(group);
+    return getMember().flatMap(present -> channel.session.getMembers(group));
+  }
+
+  /** Returns null without one. */
+  Cursor getLastCursor() {
+    return events.isEmpty() ? getStreamCursor() : events.getEarlierCursor();
   }
 
   OptionalLong getFencingToken(String name) {
-    boolean isOpen = member != null && channel.session.endError == null;
+    boolean isOpen = member != null && !isClosed && channel.session.endError == null;
     return isOpen ? elections.getToken(name) : OptionalLong.empty();
   }
 
@@ -73,8 +71,8 @@ final class Reconnector {
   long submitRequest(byte[] frame, Duration timeout)
       throws OrdercastException, InterruptedException {
     requireOpen();
-    if (member == null) {
-      isLossReported = true;
+    if (member == null && resumption == null) {
+      channel.isEndReported = true;
       throw new NotConnectedException(null);
     }
     SendRequest request = new SendRequest(frame);
@@ -83,16 +81,30 @@ final class Reconnector {
   }
 
   /** The change also succeeds without a connection. */
-  void changeMembership(byte type, String group, Duration timeout)
+  void changeMembership(Target target, boolean isJoin, Duration timeout)
       throws OrdercastException, InterruptedException {
-    submitChange(new ChangeRequest(type, group, () -> {}), timeout);
+    submitChange(new ChangeRequest(target, isJoin), timeout);
+  }
+
+  void subscribe(byte[] frame, Start start, List<Target> targets)
+      throws OrdercastException, InterruptedException {
+    if (resumption != null) {
+      submitChange(new ChangeRequest(frame, start, targets, true), Clock.NO_TIMEOUT);
+      return;
+    }
+    if (start != Start.NOW) {
+      throw new IllegalArgumentException("start is " + start + ", which needs the option resume");
+    }
+    for (Target target : targets) {
+      changeMembership(target, true, Clock.NO_TIMEOUT);
+    }
   }
 
   void joinElection(String name, int leaseMs, Duration timeout)
       throws OrdercastException, InterruptedException {
-    String group = name + Elections.GROUP_SUFFIX;
-    submitChange(
-        new ChangeRequest(Frames.JOIN, group, () -> elections.addElection(name, leaseMs)), timeout);
+    var request = new ChangeRequest(new Target.Group(name + Elections.GROUP_SUFFIX), true);
+    request.onSuccess = () -> elections.addElection(name, leaseMs);
+    submitChange(request, timeout);
   }
 
   /** Returns null after {@code deadline}. */
@@ -104,7 +116,7 @@ final class Reconnector {
       }
       if (Clock.readTime() < deadline) {
         awaitChange(deadline);
-      } else if (channel == null || !channel.pollSocket()) {
+      } else if (!channel.pollSocket()) {
         return null;
       }
     }
@@ -114,27 +126,18 @@ final class Reconnector {
     if (isClosed) {
       return;
     }
-    boolean isConnected = member != null;
     isClosed = true;
-    member = null;
     monitor.signalChange();
     try {
-      if (isConnected ? channel.isEndReported : isLossReported) {
+      if (resumption != null) {
+        resumption.beginClose();
+      } else if (channel.isEndReported) {
         return;
       }
-      for (ReconnectingEvent event : events) {
-        if (event instanceof ReconnectingEvent.ConnectionLost loss
-            && !loss.unknownSends().isEmpty()) {
-          throw loss.cause().withCurrentStackTrace();
-        }
-      }
-      if (isConnected) {
-        channel.confirmLastSends(deadline, timeout);
-      }
+      events.throwUnreportedLoss();
+      channel.confirmLastSends(deadline, timeout);
     } finally {
-      if (channel != null) {
-        channel.disconnect();
-      }
+      channel.disconnect();
     }
   }
 
@@ -145,28 +148,75 @@ final class Reconnector {
   }
 
   private void queueEvent(ReconnectingEvent event) {
-    events.add(event);
+    events.addEvent(event, getStreamCursor());
     monitor.signalChange();
+  }
+
+  /** Returns the cursor after the queued events, or null. */
+  private Cursor getStreamCursor() {
+    Cursor cursor = channel.session.lastCursor;
+    return cursor == null && resumption != null ? resumption.start.cursor : cursor;
   }
 
   private void submitChange(ChangeRequest request, Duration timeout)
       throws OrdercastException, InterruptedException {
     Clock.convertTimeout(timeout);
     requireOpen();
-    if (member == null) {
+    if (member == null && resumption == null) {
       request.complete(null);
     } else {
       channel.submitRequest(request, timeout);
     }
+    if (request.argumentError != null) {
+      throw request.argumentError;
+    }
   }
 
   private void awaitChange(double deadline) throws InterruptedException {
-    if (member != null) {
-      channel.awaitChange(Math.min(deadline, Clock.readTime() + elections.getScanDelayMs()));
-    } else {
-      monitor.awaitChange(
-          Math.min(deadline, channel == null ? retryTime : channel.getHandshakeDeadline()));
+    double wakeupTime =
+        member != null ? Clock.readTime() + elections.getScanDelayMs() : getAttemptTime();
+    channel.awaitChange(Math.min(deadline, wakeupTime));
+  }
+
+  /** Returns when the next attempt starts, or when the current one expires. */
+  private double getAttemptTime() {
+    return isConnecting ? channel.getHandshakeDeadline() : retryTime;
+  }
+
+  /** See {@link Channel.Restorer}. The events of an ended connection precede the next one. */
+  private double restoreConnection() throws OrdercastException {
+    while (member == null || channel.isWriteClosed()) {
+      if (!(member == null ? advanceAttempt() : readEventAhead())) {
+        break;
+      }
     }
+    return member == null ? getAttemptTime() : Clock.NEVER;
+  }
+
+  /** Returns whether the state has changed. */
+  private boolean readEventAhead() throws ReceiveBufferFullException {
+    Session session = channel.session;
+    // The bound covers the buffered events of an ended connection, and the rest in its socket.
+    if (!isClosed && events.exceedsLimit(2 * session.receiveLimitBytes)) {
+      throw new ReceiveBufferFullException("the events before the next connection");
+    }
+    Cursor earlierCursor = getStreamCursor();
+    long reportedDenialCount = session.reportedDenialCount;
+    try {
+      Event event = takeChannelEvent();
+      if (event == null && session.endError == null) {
+        return false;
+      } else if (event == null) {
+        recordLoss(session.endError);
+      } else if (!consumeEvent(event)) {
+        events.addEvent(event, earlierCursor);
+        monitor.signalChange();
+      }
+    } catch (SendDeniedException denial) {
+      // A later call reports it.
+      session.reportedDenialCount = reportedDenialCount;
+    }
+    return true;
   }
 
   /** Returns null if the next event needs a wait. */
@@ -176,8 +226,15 @@ final class Reconnector {
       if (member != null && elections.getScanDelayMs() <= 0) {
         elections.scanElections(channel::tryRequest, false);
       }
+      // An ended connection has no event for these denials.
+      if (channel.session.reportedDenialCount < channel.session.earlierDenialCount) {
+        channel.session.throwUnreportedDenials();
+      }
       if (!events.isEmpty()) {
-        return events.remove();
+        return events.removeEvent();
+      }
+      if (resumption != null && resumption.takeUnreportedOutcome()) {
+        return new ReconnectingEvent.OutcomeUnknown(resumption.unknownSends);
       }
       if (member == null) {
         if (!advanceAttempt()) {
@@ -216,72 +273,73 @@ final class Reconnector {
   private boolean consumeEvent(Event event) {
     long ownId = member.connectionId();
     if (event instanceof Event.Message message) {
-      return elections.handleMessage(message, ownId);
+      return resumption != null && resumption.isIgnored(message)
+          || elections.handleMessage(message, ownId);
     }
-    String refusedGroup = memberships.handleEvent(event, ownId);
-    if (refusedGroup != null) {
-      elections.removeElection(refusedGroup);
+    Memberships.Removal removal = memberships.handleEvent(event, ownId);
+    if (removal != null && removal.isRefused()) {
+      removeElection(removal.target());
+    }
+    if (removal != null && resumption != null) {
+      resumption.handleRemoval(removal.target());
     }
     boolean isConsumed =
         event instanceof Event.View view
             && elections.handleView(view, ownId, memberships.isSuperseded(view));
-    if (memberships.hasPendingJoin()) {
+    if (memberships.hasPendingFrame()) {
       channel.advanceRequests();
     }
     return isConsumed;
   }
 
-  private void removeConfirmedOffsets() {
-    while (!unconfirmedOffsets.isEmpty()
-        && unconfirmedOffsets.element() <= channel.session.confirmedBytes) {
-      unconfirmedOffsets.remove();
+  private void removeElection(Target target) {
+    if (target instanceof Target.Group group) {
+      elections.removeElection(group.name());
     }
   }
 
   /** The channel must have no more events. */
-  private void recordLoss(OrdercastException cause) throws SendDeniedException {
-    // No flush covers an earlier connection, so the denials that its end has discarded are reported
-    // here.
-    channel.session.throwUnreportedDenials();
-    channel.disconnect();
-    removeConfirmedOffsets();
-    long firstUnknownId = nextSendId - unconfirmedOffsets.size();
-    unconfirmedOffsets.clear();
+  private void recordLoss(OrdercastException cause) {
+    Session session = channel.session;
+    elections.withdrawCandidacies();
+    scheduleAttempt();
+    member = null;
+    if (resumption != null) {
+      resumption.handleEnd(session, options.receivesOwnMessages);
+    }
     if (cause instanceof DisconnectedException notice
         && notice.getReason() == DisconnectedException.Reason.SLOW_READER) {
       memberships.handleOverflow();
     }
-    elections.withdrawCandidacies();
-    List<Long> unknownSends = LongStream.range(firstUnknownId, nextSendId).boxed().toList();
-    queueEvent(new ReconnectingEvent.ConnectionLost(cause, unknownSends));
-    isLossReported = channel.isEndReported;
-    member = null;
-    scheduleAttempt();
+    queueEvent(new ReconnectingEvent.ConnectionLost(cause, sends.handleEnd(session)));
+    channel.advanceRequests();
   }
 
   private void scheduleAttempt() {
-    channel = null;
+    channel.resetConnection();
+    isConnecting = false;
     retryTime = Clock.readTime() + retryDelayMs;
     retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
   }
 
   /** Returns whether an attempt has ended. */
   private boolean advanceAttempt() throws OrdercastException {
-    if (channel == null && Clock.readTime() >= retryTime) {
-      channel = new Channel(options, hello, monitor);
+    if (!isConnecting && Clock.readTime() >= retryTime) {
+      isConnecting = true;
+      channel.startConnection(hello);
     }
-    if (channel == null || !channel.isHandshakeComplete()) {
+    if (!isConnecting || !channel.isHandshakeComplete()) {
       return false;
     }
-    member = channel.session.member;
-    if (member != null) {
-      retryDelayMs = MIN_RETRY_DELAY_MS;
-      reportedFailure = null;
-      queueEvent(new ReconnectingEvent.Connected(member));
-      channel.startRejoin(memberships);
-      return true;
-    }
     OrdercastException failure = channel.session.endError;
+    if (channel.session.member != null) {
+      if (resumption == null || channel.session.generation != 0) {
+        openConnection();
+        return true;
+      }
+      // The notice follows. No successor could learn the outcome of a send that preceded it.
+      failure = new DisconnectedException(DisconnectedException.Reason.NO_QUORUM);
+    }
     scheduleAttempt();
     if (isPermanent(failure)) {
       throw failure.withCurrentStackTrace();
@@ -293,6 +351,18 @@ final class Reconnector {
     return true;
   }
 
+  private void openConnection() {
+    member = channel.session.member;
+    retryDelayMs = MIN_RETRY_DELAY_MS;
+    reportedFailure = null;
+    memberships.startRejoin();
+    if (resumption != null) {
+      resumption.openConnection();
+    }
+    queueEvent(new ReconnectingEvent.Connected(member));
+    channel.openConnection(resumption != null ? resumption : memberships);
+  }
+
   private static boolean isPermanent(OrdercastException failure) {
     return failure instanceof RejectedException rejection
         && (rejection.getReason() == RejectedException.Reason.UNSUPPORTED_VERSION
@@ -301,6 +371,8 @@ final class Reconnector {
 
   /** A send or a flush. */
   private final class SendRequest extends Request {
+    private final List<Long> earlierUnknownSends =
+        resumption == null ? null : resumption.unknownSends;
     long sendId;
 
     SendRequest(byte[] frame) {
@@ -313,31 +385,44 @@ final class Reconnector {
         return failure.isEnding() && !isClosed ? new NotConnectedException(failure) : failure;
       }
       if (frame != null) {
-        removeConfirmedOffsets();
-        unconfirmedOffsets.add(channel.session.sentBytes);
-        sendId = nextSendId++;
+        sendId = sends.recordSend(frame, channel.session);
+      } else if (resumption != null && resumption.unknownSends != earlierUnknownSends) {
+        // Another call has reported them while the flush waited.
+        return new OutcomeUnknownException(resumption.unknownSends);
       }
       return null;
     }
   }
 
-  /** A join or a leave, which the end of its connection passes on to the next one. */
+  /** Joins or leaves, which the end of a connection passes on to the next one. */
   private final class ChangeRequest extends Request {
+    private final Start start;
+    private final List<Target> targets;
     private final boolean isJoin;
-    private final String group;
-    private final Runnable onSuccess;
+    Runnable onSuccess = () -> {};
 
-    ChangeRequest(byte type, String group, Runnable onSuccess) {
-      super(Frames.encodeMembershipChange(type, group));
-      this.group = group;
-      this.onSuccess = onSuccess;
-      isJoin = type == Frames.JOIN;
+    /** The caller throws it, because another thread can complete the request. */
+    IllegalArgumentException argumentError;
+
+    ChangeRequest(Target target, boolean isJoin) {
+      this(Frames.encodeChange(target, isJoin), Start.NOW, List.of(target), isJoin);
     }
 
-    /** The daemon can refuse a repeated join although the connection stays a member. */
+    /** Only a resuming connection has several targets, or another start. */
+    ChangeRequest(byte[] frame, Start start, List<Target> targets, boolean isJoin) {
+      super(frame);
+      this.start = start;
+      this.targets = targets;
+      this.isJoin = isJoin;
+    }
+
+    /**
+     * A resumption writes the changes by itself. The daemon can refuse a repeated join although the
+     * connection stays a member.
+     */
     @Override
     boolean isRedundant() {
-      return isJoin && memberships.isJoined(group);
+      return resumption != null || isJoin && memberships.isJoined(targets.get(0));
     }
 
     @Override
@@ -348,14 +433,34 @@ final class Reconnector {
         }
         channel.hasUnsentChange = true;
       }
-      if (!isJoin) {
-        elections.removeElection(group);
-      } else if (member != null && !memberships.isJoined(group)) {
-        memberships.recordJoin(group);
+      if (resumption != null && isJoin) {
+        if (resumption.isChangeQueueFull()) {
+          return new RefusedException(RefusedException.Reason.SEND_WINDOW_FULL);
+        }
+        try {
+          resumption.reserveJoins(start, targets, member != null);
+        } catch (IllegalArgumentException error) {
+          argumentError = error;
+          return null;
+        }
       }
-      memberships.recordChange(group, isJoin);
+      targets.forEach(this::recordChange);
       onSuccess.run();
       return null;
+    }
+
+    private void recordChange(Target target) {
+      boolean hasEffect =
+          isJoin ? !memberships.isJoined(target) : memberships.getTargets().contains(target);
+      if (hasEffect && resumption != null) {
+        resumption.recordChange(target, isJoin, member != null);
+      }
+      if (!isJoin) {
+        removeElection(target);
+      } else if (hasEffect && member != null) {
+        memberships.recordJoin(target);
+      }
+      memberships.recordChange(target, isJoin);
     }
   }
 }

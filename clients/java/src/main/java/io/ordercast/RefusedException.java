@@ -2,10 +2,12 @@ package io.ordercast;
 
 /** The request was not sent. Retry it before any later request. */
 public final class RefusedException extends OrdercastException {
-  /** The buffer that is full. */
+  /** Why the request cannot be written. */
   public enum Reason {
     DAEMON_BUFFER_FULL,
-    SEND_WINDOW_FULL
+    SEND_WINDOW_FULL,
+    /** A resuming connection has no connection, or waits for the outcome of its earlier sends. */
+    RECONNECTING
   }
 
   private final Reason reason;
@@ -15,7 +17,7 @@ public final class RefusedException extends OrdercastException {
     this.reason = reason;
   }
 
-  /** Returns the buffer that is full. */
+  /** Returns why the request cannot be written. */
   public Reason getReason() {
     return reason;
   }

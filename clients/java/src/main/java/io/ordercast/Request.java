@@ -11,6 +11,7 @@ class Request {
    */
   long reportedDenialCount;
 
+  boolean isExpired;
   boolean isSettled;
   OrdercastException error;
 

@@ -20,8 +20,21 @@ final class Session {
   private static final int MAX_FRAME_LENGTH = 32_769;
   private static final int MAX_EVENT_LENGTH = 1 << 30;
 
+  /** The predecessor's first {@code requestCount} requests are ordered or refused. */
+  record Outcome(long requestCount, long deniedSendCount) {
+    static final Outcome UNKNOWN = new Outcome(-1, 0);
+  }
+
   /** Null before the handshake. */
   Member member;
+
+  long generation;
+
+  /** Null until it arrives. */
+  Outcome outcome;
+
+  /** That of the last taken message, view or progress event before any tail marker, or null. */
+  Cursor lastCursor;
 
   double silenceTimeoutMs = Clock.NEVER;
   long receiveLimitBytes = Long.MAX_VALUE;
@@ -33,11 +46,15 @@ final class Session {
   long sentBytes;
 
   long confirmedBytes;
+  long requestCount;
 
   /** The size of the events that the application has not taken. */
   long bufferedBytes;
 
-  /** The denied sends that a call has reported. */
+  /** The denied sends of the client's earlier connections. */
+  long earlierDenialCount;
+
+  /** The denied sends that a call has reported, including those of earlier connections. */
   long reportedDenialCount;
 
   private long deniedSendCount;
@@ -45,6 +62,7 @@ final class Session {
   private long sendWindowBytes;
   private boolean isDaemonFull;
   private boolean isDiscarding;
+  private boolean hasTailMarker;
   private Decoder decoder;
   private ByteBuffer fragmentedEvent;
 
@@ -101,13 +119,11 @@ final class Session {
     }
     try {
       Event event = decoder.decodeEvent(batch.limit(end));
-      if (event instanceof Event.View view) {
-        applyView(view);
-      }
+      applyEvent(event);
       return event;
     } catch (SendDeniedException denial) {
       takenDenialCount++;
-      reportedDenialCount = Math.max(reportedDenialCount, takenDenialCount);
+      reportedDenialCount = Math.max(reportedDenialCount, earlierDenialCount + takenDenialCount);
       throw denial;
     } catch (RuntimeException error) {
       discardEvents();
@@ -130,11 +146,23 @@ final class Session {
    * count as reported.
    */
   SendDeniedException takeDenialError(long reportedCount) {
-    if (deniedSendCount <= reportedCount) {
+    long denialCount = earlierDenialCount + deniedSendCount;
+    if (denialCount <= reportedCount) {
       return null;
     }
-    reportedDenialCount = Math.max(reportedDenialCount, deniedSendCount);
+    reportedDenialCount = Math.max(reportedDenialCount, denialCount);
     return new SendDeniedException();
+  }
+
+  long getOwnDenialCount() {
+    return Math.max(deniedSendCount, takenDenialCount);
+  }
+
+  /** Counts a frame whose last byte is in the socket. */
+  void handleWrittenFrame(byte[] frame) {
+    int costBytes = Frames.getCostBytes(frame);
+    sentBytes += costBytes;
+    requestCount += costBytes > 0 ? 1 : 0;
   }
 
   void throwUnreportedDenials() throws SendDeniedException {
@@ -153,7 +181,8 @@ final class Session {
     if (isDaemonFull && Frames.isSend(frame)) {
       return RefusedException.Reason.DAEMON_BUFFER_FULL;
     }
-    boolean isWindowFull = sentBytes - confirmedBytes >= sendWindowBytes;
+    boolean isWindowFull =
+        sentBytes - confirmedBytes >= sendWindowBytes && Frames.getCostBytes(frame) > 0;
     return isWindowFull ? RefusedException.Reason.SEND_WINDOW_FULL : null;
   }
 
@@ -164,6 +193,11 @@ final class Session {
           Frames.JOIN_REFUSED,
           Frames.SEND_DENIED,
           Frames.TAIL_MARKER,
+          Frames.SUBSCRIPTION,
+          Frames.SUBSCRIPTION_REFUSED,
+          Frames.REPLAYED,
+          Frames.PROGRESS,
+          Frames.HISTORY_UNAVAILABLE,
           Frames.LEASE_DENIED ->
           true;
       default -> false;
@@ -201,6 +235,8 @@ final class Session {
       deniedSendCount = body.hasRemaining() ? body.getLong() : 0;
     } else if (type == Frames.FRAGMENT) {
       handleFragment(body);
+    } else if (type == Frames.OUTCOME) {
+      outcome = body.hasRemaining() ? new Outcome(body.getLong(), body.getLong()) : Outcome.UNKNOWN;
     } else if (type == Frames.NOTICE) {
       var reason = Decoder.readEnum(body, DisconnectedException.Reason.values(), "reason");
       endError = new DisconnectedException(reason);
@@ -228,7 +264,8 @@ final class Session {
     }
     // The granted capabilities.
     body.getInt();
-    decoder = new Decoder(body.getLong());
+    generation = body.getLong();
+    decoder = new Decoder(generation);
     member = new Member(connectionId, name, false);
   }
 
@@ -239,6 +276,24 @@ final class Session {
     if (!fragmentedEvent.put(fragment).hasRemaining()) {
       appendBatch(fragmentedEvent);
       fragmentedEvent = null;
+    }
+  }
+
+  /** {@link Event.Subscribed} is no cursor, because it can precede the report of a gap. */
+  private void applyEvent(Event event) {
+    Cursor cursor = lastCursor;
+    if (event instanceof Event.Message message) {
+      cursor = message.cursor();
+    } else if (event instanceof Event.View view) {
+      cursor = view.cursor();
+      applyView(view);
+    } else if (event instanceof Event.Progress progress) {
+      cursor = progress.cursor();
+    } else if (event instanceof Event.TailMarker) {
+      hasTailMarker = true;
+    }
+    if (!hasTailMarker) {
+      lastCursor = cursor;
     }
   }
 

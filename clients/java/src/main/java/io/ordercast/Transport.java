@@ -15,9 +15,9 @@ import java.util.Arrays;
  * Moves bytes between a socket and a session: the handshake, whole frames, the read-ahead and the
  * silence timeout.
  *
- * <p>States: connecting (no member), open, write-closed (events are still readable), and ended (the
- * session's end error). Invariant: at most one frame is partly written, and no other frame starts
- * before its end.
+ * <p>States: not started, connecting (no member), open, write-closed (events are still readable),
+ * and ended (the session's end error). Invariant: at most one frame is partly written, and no other
+ * frame starts before its end.
  *
  * <p>Every method needs the monitor's lock, and none waits. Only the I/O thread waits for the
  * socket, so an interrupt of the application's thread cannot close it.
@@ -34,7 +34,9 @@ final class Transport {
   private static final long WRITE_RETRY_INTERVAL_MS = 50;
 
   final Session session = new Session();
-  final double handshakeDeadline;
+
+  /** Infinite before the start. */
+  double handshakeDeadline = Clock.NEVER;
 
   private final ConnectOptions options;
   private final Monitor monitor;
@@ -61,7 +63,6 @@ final class Transport {
   Transport(ConnectOptions options, Monitor monitor) {
     this.options = options;
     this.monitor = monitor;
-    handshakeDeadline = Clock.computeDeadline(options.timeout);
   }
 
   /**
@@ -69,6 +70,7 @@ final class Transport {
    * changed.
    */
   void startConnection(byte[] hello, Runnable onChange) {
+    handshakeDeadline = Clock.computeDeadline(options.timeout);
     try {
       selector = Selector.open();
       socket = SocketChannel.open(StandardProtocolFamily.UNIX);
@@ -159,7 +161,7 @@ final class Transport {
   /** Wakes the I/O thread if it must wait for another operation. */
   void updateOperations() {
     int operations = getNeededOperations();
-    if ((operations & ~awaitedOperations) != 0 && session.endError == null) {
+    if ((operations & ~awaitedOperations) != 0 && session.endError == null && selector != null) {
       awaitedOperations |= operations;
       selector.wakeup();
     }
@@ -298,7 +300,7 @@ final class Transport {
     if (offset == frame.length) {
       partialFrame = null;
       writeBlockedTime = Clock.NEVER;
-      session.sentBytes += Frames.getCostBytes(frame);
+      session.handleWrittenFrame(frame);
       return true;
     }
     isWriteAwaited = true;

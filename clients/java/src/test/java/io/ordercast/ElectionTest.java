@@ -44,7 +44,8 @@ class ElectionTest {
 
   private void deliverMessage(Member sender, long token, double now) {
     byte[] payload = MockDaemon.encodeFields(token, token == 0 ? 0 : LEASE_MS);
-    var message = new Event.Message(CURSOR, sender, Service.SAFE, List.of("e#election"), payload);
+    var message =
+        new Event.Message(CURSOR, sender, Service.SAFE, List.of("e#election"), payload, false);
     election.handleMessage(message, OWN.connectionId(), now);
   }
 

@@ -14,9 +14,10 @@ class FramesTest {
     ConnectOptions options = ConnectOptions.builder().build();
     HexFormat format = HexFormat.of();
     assertEquals(
-        "12000000010100000000010000000002633165000000",
+        "120000000101000000000100000000026331e5000000",
         format.formatHex(Frames.encodeHello(options, "c1", false)));
-    assertEquals("020000000467", format.formatHex(Frames.encodeMembershipChange(Frames.JOIN, "g")));
+    assertEquals(
+        "020000000467", format.formatHex(Frames.encodeChange(new Target.Group("g"), true)));
     byte[] send = Frames.encodeSend(Service.AGREED, List.of("g"), new byte[] {'h', 'i'});
     assertEquals("0700000003000101676869", format.formatHex(send));
   }
@@ -25,8 +26,8 @@ class FramesTest {
   void nameWithUnpairedSurrogateIsNotReplacedWithAnotherName() {
     assertThrows(
         IllegalArgumentException.class,
-        () -> Frames.encodeMembershipChange(Frames.JOIN, "g\ud800"));
-    assertEquals(10, Frames.encodeMembershipChange(Frames.JOIN, "?\ud83d\ude9a").length);
+        () -> Frames.encodeChange(new Target.Group("g\ud800"), true));
+    assertEquals(10, Frames.encodeChange(new Target.Group("?\ud83d\ude9a"), true).length);
   }
 
   @Test

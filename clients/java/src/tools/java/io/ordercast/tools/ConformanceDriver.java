@@ -2,10 +2,14 @@ package io.ordercast.tools;
 
 import io.ordercast.ConnectOptions;
 import io.ordercast.Connection;
+import io.ordercast.Cursor;
+import io.ordercast.Event;
 import io.ordercast.OrdercastException;
 import io.ordercast.ReconnectingConnection;
 import io.ordercast.ReconnectingEvent;
 import io.ordercast.Service;
+import io.ordercast.Start;
+import io.ordercast.Target;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -70,7 +74,33 @@ public final class ConformanceDriver {
     if (fields.containsKey("receive_limit_bytes")) {
       builder.receiveLimitBytes(getInteger("receive_limit_bytes"));
     }
-    return builder.build();
+    return builder
+        .resume(fields.containsKey("resume") && Boolean.parseBoolean(getText("resume")))
+        .build();
+  }
+
+  private Start getStart() {
+    return switch (getText("start")) {
+      case "now" -> Start.NOW;
+      case "oldest" -> Start.OLDEST;
+      default -> Start.after(Cursor.parse(getText("start")));
+    };
+  }
+
+  private List<Target> getTargets() {
+    return fields.get("targets").stream()
+        .<Target>map(
+            text ->
+                text.startsWith(Json.OBJECT_MARKER) ? parsePrefix(text) : new Target.Group(text))
+        .toList();
+  }
+
+  private static Target.Prefix parsePrefix(String text) {
+    var prefix = Json.parseObject(text.substring(Json.OBJECT_MARKER.length()));
+    return new Target.Prefix(
+        prefix.get("prefix").get(0),
+        Integer.parseInt(prefix.get("shard_index").get(0)),
+        Integer.parseInt(prefix.get("shard_count").get(0)));
   }
 
   private Object runCommand() throws OrdercastException, InterruptedException, TimeoutException {
@@ -97,6 +127,19 @@ public final class ConformanceDriver {
       case "get_fencing_token":
         OptionalLong token = reconnecting.getFencingToken(getText("name"));
         return token.isPresent() ? token.getAsLong() : null;
+      case "get_last_cursor":
+        return (plain != null ? plain.getLastCursor() : reconnecting.getLastCursor()).orElse(null);
+      case "send_messages":
+        byte[] payload = new byte[getInteger("payload_bytes")];
+        for (int count = getInteger("count"); count > 0; count--) {
+          sendMessage(Service.AGREED, fields.get("group"), payload, timeout);
+        }
+        return null;
+      case "receive_messages":
+        for (int count = getInteger("count"); count > 0; ) {
+          count -= receiveEvent(timeout).orElseThrow() instanceof Event.Message ? 1 : 0;
+        }
+        return null;
       case "time_exchange":
         return timeExchange(timeout);
       default:
@@ -114,6 +157,8 @@ public final class ConformanceDriver {
     switch (command) {
       case "join" -> plain.join(getText("group"));
       case "leave" -> plain.leave(getText("group"));
+      case "subscribe" -> plain.subscribe(getStart(), getTargets());
+      case "unsubscribe" -> plain.unsubscribe(parsePrefix(getText("prefix")));
       case "flush" -> plain.flush(timeout);
       case "close" -> plain.close(timeout);
       default -> throw new IllegalStateException("the command " + command + " is unknown");
@@ -125,6 +170,8 @@ public final class ConformanceDriver {
     switch (command) {
       case "join" -> reconnecting.join(getText("group"));
       case "leave" -> reconnecting.leave(getText("group"));
+      case "subscribe" -> reconnecting.subscribe(getStart(), getTargets());
+      case "unsubscribe" -> reconnecting.unsubscribe(parsePrefix(getText("prefix")));
       case "flush" -> reconnecting.flush(timeout);
       case "close" -> reconnecting.close(timeout);
       case "join_election" -> reconnecting.joinElection(getText("name"), getDuration("lease"));

@@ -11,15 +11,25 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The JSON of the conformance suite, whose commands are flat objects. The JDK has no parser. */
+/**
+ * The JSON of the conformance suite, whose commands nest objects only as values. The JDK has no
+ * parser.
+ */
 final class Json {
   private static final Pattern TOKEN =
-      Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|[\\[\\]]|[\\w.+-]+");
+      Pattern.compile(
+          "\"((?:[^\"\\\\]++|\\\\.)*+)\"|(?<!^)\\{(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|[^\"}]++)*+}|[\\[\\]]|[\\w.+-]+");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(.{4})|.)");
+
+  /** No valid group name starts with it. */
+  static final String OBJECT_MARKER = "\ud800";
 
   private Json() {}
 
-  /** Returns the text of each value that is not null: one element, or those of an array. */
+  /**
+   * Returns the text of each value that is not null: one element, or those of an array. A nested
+   * object stays JSON, after {@link #OBJECT_MARKER}.
+   */
   static Map<String, List<String>> parseObject(String line) {
     Map<String, List<String>> fields = new HashMap<>();
     Matcher token = TOKEN.matcher(line);
@@ -57,7 +67,7 @@ final class Json {
 
   private static String decodeToken(Matcher token) {
     if (token.group(1) == null) {
-      return token.group();
+      return (token.group().startsWith("{") ? OBJECT_MARKER : "") + token.group();
     }
     return ESCAPE
         .matcher(token.group(1))

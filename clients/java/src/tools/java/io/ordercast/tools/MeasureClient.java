@@ -2,7 +2,10 @@ package io.ordercast.tools;
 
 import io.ordercast.ConnectOptions;
 import io.ordercast.Connection;
+import io.ordercast.Event;
 import io.ordercast.OrdercastException;
+import io.ordercast.ReconnectingConnection;
+import io.ordercast.ReconnectingEvent;
 import io.ordercast.Service;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -13,16 +16,73 @@ public final class MeasureClient {
   private static final String GROUP = "measure";
   private static final long WARM_UP_NANOS = 2_000_000_000;
 
+  /** A plain or a resuming connection. */
+  private static final class Client implements AutoCloseable {
+    private final Connection plain;
+    private final ReconnectingConnection resuming;
+
+    Client(ConnectOptions options, boolean resumes)
+        throws OrdercastException, InterruptedException {
+      plain = resumes ? null : Connection.connect(options);
+      resuming = resumes ? new ReconnectingConnection(options) : null;
+      if (resumes && resuming.receive() instanceof ReconnectingEvent.ConnectFailed failure) {
+        throw failure.cause();
+      }
+    }
+
+    void join(String group) throws OrdercastException, InterruptedException {
+      if (plain != null) {
+        plain.join(group);
+      } else {
+        resuming.join(group);
+      }
+    }
+
+    void send(Service service, List<String> groups, byte[] payload)
+        throws OrdercastException, InterruptedException {
+      if (plain != null) {
+        plain.send(service, groups, payload);
+      } else {
+        resuming.send(service, groups, payload);
+      }
+    }
+
+    void flush() throws OrdercastException, InterruptedException {
+      if (plain != null) {
+        plain.flush();
+      } else {
+        resuming.flush();
+      }
+    }
+
+    ReconnectingEvent receive() throws OrdercastException, InterruptedException {
+      ReconnectingEvent event = plain != null ? plain.receive() : resuming.receive();
+      return event instanceof Event.Progress ? receive() : event;
+    }
+
+    @Override
+    public void close() throws OrdercastException {
+      if (plain != null) {
+        plain.close();
+      } else {
+        resuming.close();
+      }
+    }
+  }
+
+  private final boolean resumes;
   private final ConnectOptions options;
   private final Service service;
   private final byte[] payload;
   private final int count;
 
   private MeasureClient(String[] arguments) {
+    resumes = arguments.length > 6;
     options =
         ConnectOptions.builder()
             .socketPath(Path.of(arguments[0]))
             .receiveLimitBytes(64 << 20)
+            .resume(resumes)
             .build();
     service = Service.valueOf(arguments[3]);
     payload = new byte[Integer.parseInt(arguments[4])];
@@ -30,7 +90,8 @@ public final class MeasureClient {
   }
 
   /**
-   * Takes {@code SOCKET_PATH java round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT}.
+   * Takes {@code SOCKET_PATH java round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
+   * [resume]}.
    */
   public static void main(String[] arguments) throws OrdercastException, InterruptedException {
     MeasureClient client = new MeasureClient(arguments);
@@ -45,7 +106,7 @@ public final class MeasureClient {
   /** Returns nanoseconds. */
   private long timeOperation(String operation, String group)
       throws OrdercastException, InterruptedException {
-    try (Connection connection = Connection.connect(options)) {
+    try (Client connection = new Client(options, resumes)) {
       if (operation.equals("round-trip") || operation.equals("receive")) {
         connection.join(group);
         connection.receive();
@@ -75,13 +136,13 @@ public final class MeasureClient {
             .max()
             .orElseThrow();
     long startNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
-    try (Connection sender = Connection.connect(options)) {
+    try (Client sender = new Client(options, resumes)) {
       sendMessages(sender, group);
     }
     return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId) - startNanos;
   }
 
-  private void sendMessages(Connection connection, String group)
+  private void sendMessages(Client connection, String group)
       throws OrdercastException, InterruptedException {
     for (int index = 0; index < count; index++) {
       connection.send(service, List.of(group), payload);
@@ -89,14 +150,13 @@ public final class MeasureClient {
     connection.flush();
   }
 
-  private void receiveEvents(Connection connection)
-      throws OrdercastException, InterruptedException {
+  private void receiveEvents(Client connection) throws OrdercastException, InterruptedException {
     for (int index = 0; index < count; index++) {
       connection.receive();
     }
   }
 
-  private void joinGroups(Connection connection, String prefix)
+  private void joinGroups(Client connection, String prefix)
       throws OrdercastException, InterruptedException {
     for (int index = 0; index < count; index++) {
       connection.join(prefix + "/" + index);
@@ -104,7 +164,7 @@ public final class MeasureClient {
     receiveEvents(connection);
   }
 
-  private void exchangeMessages(Connection connection, String group)
+  private void exchangeMessages(Client connection, String group)
       throws OrdercastException, InterruptedException {
     for (int index = 0; index < count; index++) {
       connection.send(service, List.of(group), payload);

@@ -11,10 +11,12 @@ import io.ordercast.LeaseDeniedException;
 import io.ordercast.Member;
 import io.ordercast.NotConnectedException;
 import io.ordercast.OrdercastTimeoutException;
+import io.ordercast.OutcomeUnknownException;
 import io.ordercast.ReconnectingEvent;
 import io.ordercast.RefusedException;
 import io.ordercast.RejectedException;
 import io.ordercast.SendDeniedException;
+import io.ordercast.Target;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +36,7 @@ final class ReplyFormatter {
           Map.entry(DaemonSilentException.class, "daemon_silent"),
           Map.entry(ClosingException.class, "closing"),
           Map.entry(NotConnectedException.class, "not_connected"),
+          Map.entry(OutcomeUnknownException.class, "outcome_unknown"),
           Map.entry(ConnectFailedException.class, "connect"),
           Map.entry(OrdercastTimeoutException.class, "timeout"),
           Map.entry(TimeoutException.class, "timeout"),
@@ -54,6 +57,8 @@ final class ReplyFormatter {
       reason = rejection.getReason();
     } else if (error instanceof DisconnectedException notice) {
       reason = notice.getReason();
+    } else if (error instanceof OutcomeUnknownException outcome) {
+      reason = outcome.getUnknownSends();
     }
     String name = ERROR_NAMES.getOrDefault(error.getClass(), "other");
     return formatObject("error", name, "reason", reason, "message", error.getMessage());
@@ -82,6 +87,14 @@ final class ReplyFormatter {
           member.isSuspended(),
           "direct_address",
           member.getDirectAddress());
+    } else if (value instanceof Target.Prefix prefix) {
+      return formatObject(
+          "prefix",
+          prefix.text(),
+          "shard_index",
+          prefix.shardIndex(),
+          "shard_count",
+          prefix.shardCount());
     } else if (value instanceof ReconnectingEvent event) {
       return formatEvent(event);
     }

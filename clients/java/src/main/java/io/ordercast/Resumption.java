@@ -1,0 +1,228 @@
+package io.ordercast;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * What a resuming connection repeats on its next connection: one subscription, and after the
+ * predecessor's outcome, the unordered sends and the leaves among them. It does no I/O.
+ */
+final class Resumption implements PendingFrames {
+  private static final int MAX_CHANGE_COUNT = 1 << 17;
+  private static final int MAX_FORMER_ID_COUNT = 1024;
+
+  /** A join or leave that precedes the send {@code sendId}. */
+  private record Change(long sendId, byte[] frame) {}
+
+  final SendLog sends;
+
+  /** Where the next connection's messages begin. */
+  Start start = Start.NOW;
+
+  /** The ids of the sends that were last given up. Each unknown outcome has another list. */
+  List<Long> unknownSends;
+
+  private final Memberships memberships;
+
+  /** The first frames of the current connection that it has yet to accept. */
+  private final Queue<byte[]> openingFrames = new ArrayDeque<>();
+
+  /** The changes that it has yet to accept. */
+  private final Queue<Change> changes = new ArrayDeque<>();
+
+  /** The leaves without a view, each with its send id. The messages up to that view are due. */
+  private final Map<Target, Long> unansweredLeaves = new LinkedHashMap<>();
+
+  /** The ids of the latest ended connections, if the client does not receive its own messages. */
+  private final Set<Long> formerIds = new LinkedHashSet<>();
+
+  /** Whether the connection has subscribed, so that it gets a cursor while its groups are idle. */
+  private boolean isSubscribed;
+
+  private boolean isClosing;
+  private boolean hasUnreportedOutcome;
+
+  /** An upper bound of the size of the next subscription. */
+  private int targetBytes;
+
+  /** The denials that the predecessor has announced by itself. */
+  private long predecessorDenialCount;
+
+  Resumption(Memberships memberships, SendLog sends) {
+    this.memberships = memberships;
+    this.sends = sends;
+  }
+
+  @Override
+  public boolean hasPendingFrame() {
+    return sends.predecessorFrame != null || getDueFrame(true) != null;
+  }
+
+  @Override
+  public byte[] getDueFrame(boolean isBeforeRequest) {
+    if (!openingFrames.isEmpty() || sends.predecessorFrame != null) {
+      return openingFrames.peek();
+    }
+    return isChangeDue() ? changes.element().frame : sends.getUnsentFrame();
+  }
+
+  @Override
+  public void markFrameWritten(long requestIndex, long endBytes) {
+    if (!openingFrames.isEmpty()) {
+      openingFrames.remove();
+    } else if (isChangeDue()) {
+      changes.remove();
+    } else {
+      sends.recordResend(requestIndex, endBytes);
+    }
+  }
+
+  /** Returns whether a flush needs no connection. */
+  boolean isIdle(Session session) {
+    return sends.isConfirmed(session) && memberships.getTargets().isEmpty();
+  }
+
+  /** A later connection only has to send. */
+  void beginClose() {
+    isClosing = true;
+  }
+
+  /** It follows {@link Memberships#startRejoin}. */
+  void openConnection() {
+    List<Target> targets = new ArrayList<>();
+    if (!isClosing) {
+      unansweredLeaves.forEach(
+          (target, sendId) -> changes.add(new Change(sendId, Frames.encodeChange(target, false))));
+      for (Target target : memberships.takePendingTargets()) {
+        // The past of an election has no use, so it is joined later.
+        if (isElection(target)) {
+          changes.add(new Change(sends.nextSendId, Frames.encodeChange(target, true)));
+          memberships.recordJoin(target);
+        } else {
+          targets.add(target);
+        }
+      }
+      targets.addAll(unansweredLeaves.keySet());
+      targets.forEach(memberships::recordJoin);
+    }
+    isSubscribed = !targets.isEmpty();
+    if (isSubscribed) {
+      openingFrames.add(Frames.encodeSubscribe(start, targets));
+    } else {
+      start = Start.NOW;
+    }
+    if (sends.predecessorFrame != null) {
+      openingFrames.add(sends.predecessorFrame);
+    }
+  }
+
+  /** It precedes {@link SendLog#handleEnd}, and {@code session} must have no more events. */
+  void handleEnd(Session session, boolean receivesOwnMessages) {
+    openingFrames.clear();
+    changes.clear();
+    if (memberships.getTargets().isEmpty() && unansweredLeaves.isEmpty()) {
+      start = Start.NOW;
+    } else if (isSubscribed && session.lastCursor != null) {
+      start = Start.after(session.lastCursor);
+    }
+    if (sends.predecessorFrame == null) {
+      predecessorDenialCount = session.getOwnDenialCount();
+    }
+    if (!receivesOwnMessages) {
+      formerIds.add(session.member.connectionId());
+    }
+    if (formerIds.size() > MAX_FORMER_ID_COUNT) {
+      formerIds.remove(formerIds.iterator().next());
+    }
+  }
+
+  /** Applies the predecessor's outcome, if {@code session} has it. */
+  void applyOutcome(Session session) {
+    if (sends.predecessorFrame == null || session.outcome == null) {
+      return;
+    }
+    if (session.outcome == Session.Outcome.UNKNOWN) {
+      unknownSends = sends.abandonSends();
+      hasUnreportedOutcome = true;
+    } else {
+      sends.handleOutcome(session.outcome.requestCount());
+      session.earlierDenialCount +=
+          Math.max(session.outcome.deniedSendCount() - predecessorDenialCount, 0);
+    }
+  }
+
+  /** Returns whether no call has reported {@link #unknownSends}, which then count as reported. */
+  boolean takeUnreportedOutcome() {
+    boolean isUnreported = hasUnreportedOutcome;
+    hasUnreportedOutcome = false;
+    return isUnreported;
+  }
+
+  /** The daemon omits only the messages of the current connection. */
+  boolean isIgnored(Event.Message message) {
+    return message.isReplayed() && formerIds.contains(message.sender().connectionId());
+  }
+
+  boolean isChangeQueueFull() {
+    return changes.size() >= MAX_CHANGE_COUNT;
+  }
+
+  /** Throws unless {@code targets} can be added to the next subscription, and sets its start. */
+  void reserveJoins(Start newStart, List<Target> targets, boolean hasConnection) {
+    if (newStart != Start.NOW
+        && (hasConnection || !memberships.getTargets().isEmpty() || start != Start.NOW)) {
+      throw new IllegalArgumentException(
+          "start is " + newStart + ", so the call must be the connection's first");
+    }
+    targetBytes += Frames.encodeTargets(targets).length;
+    if (targetBytes > Frames.MAX_TARGET_BYTES) {
+      // The bound stays valid if the encoder throws.
+      targetBytes = Frames.MAX_TARGET_BYTES;
+      Set<Target> allTargets = new HashSet<>(memberships.getTargets());
+      allTargets.addAll(unansweredLeaves.keySet());
+      allTargets.addAll(targets);
+      targetBytes = Frames.encodeTargets(allTargets).length;
+    }
+    if (newStart != Start.NOW) {
+      start = newStart;
+    }
+  }
+
+  /** Records a join of a new target, or a leave of a joined one. */
+  void recordChange(Target target, boolean isJoin, boolean hasConnection) {
+    if (isJoin) {
+      unansweredLeaves.remove(target);
+    } else if (!isElection(target) && (hasConnection || start != Start.NOW)) {
+      unansweredLeaves.put(target, sends.nextSendId);
+    }
+    if (hasConnection) {
+      boolean isFirstJoin = isJoin && !isSubscribed && !isElection(target);
+      isSubscribed |= isFirstJoin;
+      byte[] frame =
+          isFirstJoin
+              ? Frames.encodeSubscribe(Start.NOW, List.of(target))
+              : Frames.encodeChange(target, isJoin);
+      changes.add(new Change(sends.nextSendId, frame));
+    }
+  }
+
+  /** The connection no longer receives {@code target}, and has no unanswered join of it. */
+  void handleRemoval(Target target) {
+    unansweredLeaves.remove(target);
+  }
+
+  private boolean isChangeDue() {
+    return !changes.isEmpty() && changes.element().sendId <= sends.getFirstUnsentId();
+  }
+
+  private static boolean isElection(Target target) {
+    return target instanceof Target.Group group && group.name().endsWith(Elections.GROUP_SUFFIX);
+  }
+}
