@@ -1,14 +1,16 @@
 /**
- * The requests of one connection: their order, flow control, confirmation, and the wait of `close`.
+ * The requests of a client: their order, flow control, confirmation, and the wait of `close`.
  *
  * A request is queued, then partly written, then settled. A flush leaves the queue for `confirmations` instead.
  * Invariant: only the first queued request is written, and it succeeds exactly if its last byte is in the socket.
+ * The end of a connection fails the requests, unless the client resumes. They then wait for the next one.
  */
 
 import {
   ClosedError,
   ClosingError,
   isEndingError,
+  OutcomeUnknownError,
   ReceiveBufferFullError,
   RefusedError,
   TimeoutError,
@@ -16,6 +18,7 @@ import {
 import type { ConnectionEvent, Refusal } from "./events.js";
 import { encodeFlush, FrameType, getCostBytes, getFrameType } from "./frames.js";
 import { Queue } from "./queue.js";
+import type { Resumption } from "./resumption.js";
 import type { Session } from "./session.js";
 import { isTimeSliceUsed } from "./time-slice.js";
 import { type ConnectTarget, type Listener, Transport } from "./transport.js";
@@ -39,11 +42,13 @@ export const DEFAULT_HOOKS: RequestHooks<void> = {
   },
 };
 
-/** The joins that a reconnecting connection repeats. They precede the application's requests. */
-export interface PendingJoins {
-  readonly hasPendingJoin: boolean;
-  getDueJoin(isBeforeRequest: boolean): Buffer | undefined;
-  markJoinWritten(): void;
+/** What a reconnecting connection repeats. These frames precede the application's requests. */
+export interface PendingFrames {
+  readonly hasPendingFrame: boolean;
+  /** Returns undefined if there is none, or if the next one waits for the daemon's answers. */
+  getDueFrame(isBeforeRequest: boolean): Buffer | undefined;
+  /** The socket has taken at least one byte of the due frame, which ends at `endBytes`. */
+  markFrameWritten(requestIndex: number, endBytes: number): void;
 }
 
 interface Request {
@@ -53,6 +58,9 @@ interface Request {
   readonly call: PendingCall<unknown>;
   /** Another call can report a denial while a flush waits, and the flush must still report it. */
   readonly reportedDenialCount: number;
+  /** A timeout or a cancellation has no effect while the frame is partly written, so the request keeps it. */
+  isExpired?: boolean;
+  cancellation?: { error: unknown };
 }
 
 function isSend({ frame }: Request): boolean {
@@ -64,15 +72,20 @@ function getQueuedBytes({ frame }: Request): number {
 }
 
 export class Channel {
-  readonly session: Session;
-  pendingJoins: PendingJoins | undefined;
+  /** That of the current connection, or of the current or next attempt. */
+  session: Session;
   /** Whether a call has failed because of the connection's end, which `close` then does not report. */
   isEndReported = false;
   /** Whether this connection has ended before it accepted a join or leave, which no flush can then confirm. */
   hasUnsentChange = false;
 
-  readonly #transport: Transport;
-  readonly #requests = new Queue<Request>();
+  #transport: Transport;
+  #pendingFrames: PendingFrames | undefined;
+  /** Undefined unless the requests outlast their connection. */
+  #resumption: Resumption | undefined;
+  /** Whether the owner has accepted the handshake. */
+  #isOpen = false;
+  #requests = new Queue<Request>();
   #queuedBytes = 0;
   #partialRequest: Request | undefined;
   /** The queued requests whose timeout has expired. They are refused once the first request has a refusal. */
@@ -87,17 +100,68 @@ export class Channel {
   /** The first failure of a send that was queued when `close` began. */
   #closeFailure: { error: unknown } | undefined;
 
-  /** Starts to connect. `listener` knows the waiting receives. */
+  /** `listener` knows the waiting receives. */
   constructor(
-    target: ConnectTarget,
+    private readonly target: ConnectTarget,
     private readonly listener: Listener,
+    resumption?: Resumption,
   ) {
-    this.#transport = new Transport(target, {
-      handleChange: () => this.advanceRequests(),
-      hasWaitingCall: () =>
-        this.#requests.length + this.#confirmations.size > 0 || this.#isClosing || listener.hasWaitingCall(),
-    });
+    this.#resumption = resumption;
+    this.#transport = this.#createTransport();
     this.session = this.#transport.session;
+  }
+
+  get isWritable(): boolean {
+    return this.#isOpen && !this.#transport.isWriteClosed;
+  }
+
+  /** Whether a request needs the next connection, which only the event loop can make. */
+  get isReconnecting(): boolean {
+    return this.#resumption !== undefined && !this.isWritable;
+  }
+
+  get hasWaitingRequest(): boolean {
+    return this.#requests.length + this.#confirmations.size > 0;
+  }
+
+  startConnection(): void {
+    this.#transport.startConnection();
+  }
+
+  /** Allows requests to be written, after the handshake. */
+  openConnection(pendingFrames?: PendingFrames): void {
+    this.#pendingFrames = pendingFrames;
+    this.#isOpen = true;
+    this.isEndReported = false;
+    this.hasUnsentChange = false;
+  }
+
+  /** Closes the socket, and prepares the next connection. */
+  resetConnection(): void {
+    this.#transport.endConnection(new ClosedError());
+    this.advanceRequests();
+    const requests = this.#listRequests();
+    this.#confirmations.clear();
+    this.#requests = new Queue();
+    for (const request of requests) this.#requests.push(request);
+    const { earlierDenialCount, ownDenialCount, reportedDenialCount } = this.session;
+    this.#transport = this.#createTransport();
+    this.session = this.#transport.session;
+    this.session.earlierDenialCount = earlierDenialCount + ownDenialCount;
+    this.session.reportedDenialCount = reportedDenialCount;
+    if (this.#isClosing) this.session.discardEvents();
+    this.#isOpen = false;
+    this.#flushTargetBytes = 0;
+    this.#flushRequestedBytes = 0;
+    this.#lastSendBytes = 0;
+    this.#refusedCount = 0;
+  }
+
+  /** Rejects the requests that wait for the next connection. */
+  failRequests(error: unknown): void {
+    for (const request of this.#listRequests()) {
+      this.#settleRequest(request, request.hooks.isRedundant?.() ? undefined : { error });
+    }
   }
 
   /** Queues a request, or a flush if `frame` is undefined. */
@@ -117,7 +181,11 @@ export class Channel {
       }
       call.startWait(
         options,
-        () => this.#expireRequest(request, options),
+        () => {
+          // A loop of requests with a timeout of 0 must let the event loop connect.
+          if (this.isReconnecting) setImmediate(() => this.#expireRequest(request, options));
+          else this.#expireRequest(request, options);
+        },
         (reason) => this.#withdrawRequest(request, reason),
       );
     });
@@ -158,7 +226,7 @@ export class Channel {
       if (readCount++ >= MAX_POLL_READ_COUNT || !this.#transport.readSocket()) this.#refuseExpiredRequests(refusal);
       refusal = this.#writeFrames();
     }
-    while (refusal !== undefined && this.session.isReceiveBufferFull && this.#partialRequest === undefined) {
+    while (refusal !== undefined && this.#isBlockedByEvents() && this.#partialRequest === undefined) {
       const request = this.#requests.first;
       if (request === undefined) break;
       this.#settleRequest(request, { error: new ReceiveBufferFullError() });
@@ -178,11 +246,13 @@ export class Channel {
 
   /** Returns whether the queued requests are written and the sends are ordered. Throws if a send can be lost. */
   confirmLastSends(): boolean {
-    if (this.#requests.length > 0) return false;
+    const resumption = this.#resumption;
+    if (this.#requests.length > 0 || resumption?.sends.isConfirmed(this.session) === false) return false;
     if (this.session.confirmedBytes < this.#lastSendBytes) {
       if (this.session.endError !== undefined) throw this.session.endError;
       return false;
     }
+    if (resumption?.takeUnreportedOutcome()) throw new OutcomeUnknownError(resumption.unknownSends);
     if (this.#closeFailure !== undefined) throw this.#closeFailure.error;
     const denialError = this.session.takeDenialError();
     if (denialError !== undefined) throw denialError;
@@ -191,9 +261,26 @@ export class Channel {
 
   /** Closes the socket at once, and rejects the waiting calls. */
   disconnect(): void {
+    this.#resumption = undefined;
     this.#transport.endConnection(new ClosedError());
     this.session.discardEvents();
     this.advanceRequests();
+  }
+
+  #createTransport(): Transport {
+    return new Transport(this.target, {
+      handleChange: () => this.advanceRequests(),
+      hasWaitingCall: () => this.hasWaitingRequest || this.#isClosing || this.listener.hasWaitingCall(),
+    });
+  }
+
+  #listRequests(): Request[] {
+    return [...this.#confirmations.keys(), ...this.#requests.toArray()];
+  }
+
+  /** A resuming client makes space in the buffer of a connection that has ended. */
+  #isBlockedByEvents(): boolean {
+    return this.session.isReceiveBufferFull && !this.isReconnecting;
   }
 
   /** Returns why the next request cannot be written, unless that is only a briefly full socket. */
@@ -201,6 +288,8 @@ export class Channel {
     const transport = this.#transport;
     while (transport.finishFrame() && !transport.isWriteClosed) {
       if (this.#partialRequest !== undefined) this.#settleRequest(this.#partialRequest);
+      this.#settleLocalRequests();
+      if (!this.#isOpen) break;
       if (this.#isFlushFrameDue()) {
         if (!transport.startFrame(encodeFlush(this.#refusedCount))) break;
         this.#flushRequestedBytes = this.session.sentBytes;
@@ -211,12 +300,13 @@ export class Channel {
         this.#settleRequest(request);
         continue;
       }
-      const join = this.pendingJoins?.getDueJoin(request !== undefined);
-      if (request !== undefined && join === undefined && this.pendingJoins?.hasPendingJoin) {
+      const dueFrame = this.#pendingFrames?.getDueFrame(request !== undefined);
+      if (request !== undefined && dueFrame === undefined && this.#pendingFrames?.hasPendingFrame) {
+        if (this.#resumption !== undefined) return "reconnecting";
         this.#settleRequest(request, { error: new ReceiveBufferFullError("the views of the repeated joins") });
         continue;
       }
-      const frame = join ?? request?.frame;
+      const frame = dueFrame ?? request?.frame;
       if (frame === undefined) {
         if (request === undefined) return undefined;
         this.#awaitConfirmation(request);
@@ -224,17 +314,54 @@ export class Channel {
       }
       const refusal = this.session.getRefusal(frame);
       if (refusal !== undefined) return refusal;
+      const { requestCount, sentBytes } = this.session;
       if (!transport.startFrame(frame)) break;
-      if (join !== undefined) {
-        this.pendingJoins?.markJoinWritten();
+      if (dueFrame !== undefined) {
+        const endBytes = sentBytes + getCostBytes(frame);
+        this.#pendingFrames?.markFrameWritten(requestCount, endBytes);
+        if (getFrameType(frame) === FrameType.send) this.#lastSendBytes = endBytes;
       } else {
         this.#partialRequest = request;
         if (request !== undefined) this.#expiredRequests.delete(request);
       }
     }
-    if (!transport.isWriteClosed) return transport.isWriteStalled ? "send_window_full" : undefined;
-    this.#failQueuedRequests();
-    return undefined;
+    return this.#handleBlockedWrite();
+  }
+
+  #handleBlockedWrite(): Refusal | undefined {
+    const { isWriteClosed, isWriteStalled } = this.#transport;
+    const request = this.#partialRequest;
+    if (isWriteClosed && this.#resumption === undefined) {
+      this.#failQueuedRequests();
+    } else if (isWriteClosed && request !== undefined) {
+      // The daemon discards the incomplete frame, so the request is queued again.
+      this.#partialRequest = undefined;
+      if (request.cancellation !== undefined) this.#settleRequest(request, request.cancellation);
+      else if (request.isExpired) this.#expiredRequests.add(request);
+    }
+    this.#settleLocalRequests();
+    if (!this.isWritable) return this.#requests.length > 0 ? "reconnecting" : undefined;
+    return isWriteStalled ? "send_window_full" : undefined;
+  }
+
+  /** Settles the first requests of a resuming client while their results need no daemon. */
+  #settleLocalRequests(): void {
+    const resumption = this.#resumption;
+    if (resumption === undefined) return;
+    resumption.applyOutcome(this.session);
+    for (let request = this.#requests.first; request !== undefined; request = this.#requests.first) {
+      if (request === this.#partialRequest) return;
+      if (request.hooks.isRedundant?.()) {
+        this.#settleRequest(request);
+      } else if (resumption.takeUnreportedOutcome()) {
+        this.#settleRequest(request, { error: new OutcomeUnknownError(resumption.unknownSends) });
+      } else if (request.frame === undefined && !this.isWritable && resumption.isIdle(this.session)) {
+        const error = this.session.takeDenialError(request.reportedDenialCount);
+        this.#settleRequest(request, error && { error });
+      } else {
+        return;
+      }
+    }
   }
 
   #isFlushFrameDue(): boolean {
@@ -245,7 +372,7 @@ export class Channel {
 
   #failQueuedRequests(): void {
     // A flush succeeds if the connection has ordered everything before its end.
-    let isComplete = !this.hasUnsentChange && !this.pendingJoins?.hasPendingJoin;
+    let isComplete = this.#isOpen && !this.hasUnsentChange && !this.#pendingFrames?.hasPendingFrame;
     for (let request = this.#requests.first; request !== undefined; request = this.#requests.first) {
       if (request.frame === undefined && isComplete) {
         this.#awaitConfirmation(request);
@@ -272,17 +399,20 @@ export class Channel {
 
   #settleConfirmations(): void {
     const { session } = this;
+    const endError = this.#resumption === undefined ? session.endError : undefined;
     for (const [flush, targetBytes] of this.#confirmations) {
       const isConfirmed = session.confirmedBytes >= targetBytes;
-      if (!isConfirmed && session.endError === undefined && !session.isReceiveBufferFull) return;
+      if (!isConfirmed && endError === undefined && !this.#isBlockedByEvents()) return;
       const error = isConfirmed
         ? session.takeDenialError(flush.reportedDenialCount)
-        : (session.endError ?? new ReceiveBufferFullError());
+        : (endError ?? new ReceiveBufferFullError());
       this.#settleRequest(flush, error && { error });
     }
   }
 
   #expireRequest(request: Request, { timeoutMs }: WaitOptions): void {
+    if (request.call.isSettled) return;
+    request.isExpired = true;
     if (request.frame === undefined) {
       this.pollSocket();
       this.#withdrawRequest(request, new TimeoutError(`the requests were not ordered within timeoutMs = ${timeoutMs}`));
@@ -303,8 +433,9 @@ export class Channel {
 
   /** A partly written frame cannot be withdrawn, so only the silence timeout bounds the wait for it. */
   #withdrawRequest(request: Request, error: unknown): void {
+    request.cancellation = { error };
     if (request.call.isSettled || request === this.#partialRequest) return;
-    this.#settleRequest(request, { error });
+    this.#settleRequest(request, request.cancellation);
     this.advanceRequests();
   }
 

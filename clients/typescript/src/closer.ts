@@ -7,7 +7,7 @@
 import { writeSync } from "node:fs";
 import { setImmediate as waitForEventLoop } from "node:timers/promises";
 import type { Channel } from "./channel.js";
-import { TimeoutError } from "./errors.js";
+import { RefusedError, TimeoutError } from "./errors.js";
 import { PendingCall, validateWaitOptions, type WaitOptions } from "./waits.js";
 
 /** With the default `removal_timeout`, a notice or the silence timeout gives a precise error earlier. */
@@ -101,7 +101,9 @@ export class Closer {
     const sleepWord = new Int32Array(new SharedArrayBuffer(4));
     while (channel !== undefined && !channel.confirmLastSends()) {
       if (performance.now() >= deadline) throw createTimeoutError(DEFAULT_CLOSE_TIMEOUT_MS);
-      if (!channel.pollSocket()) Atomics.wait(sleepWord, 0, 0, EXIT_POLL_INTERVAL_MS);
+      if (channel.pollSocket()) continue;
+      if (channel.isReconnecting) throw new RefusedError("reconnecting");
+      Atomics.wait(sleepWord, 0, 0, EXIT_POLL_INTERVAL_MS);
     }
   }
 

@@ -4,9 +4,25 @@ import { Channel, DEFAULT_HOOKS } from "./channel.js";
 import { Closer, recordSendFailure } from "./closer.js";
 import { ClosedError } from "./errors.js";
 import type { ConnectionEvent, Member } from "./events.js";
-import { type Destinations, encodeMembershipChange, encodeSend, listDestinations, type Payload } from "./frames.js";
+import {
+  type Destinations,
+  encodeChange,
+  encodeSend,
+  encodeSubscribe,
+  listDestinations,
+  type Payload,
+} from "./frames.js";
 import { type ConnectOptions, createConnectTarget, type SendOptions } from "./options.js";
 import { Receiver } from "./receiver.js";
+import {
+  formatCursor,
+  listTargets,
+  type Prefix,
+  parseStart,
+  type Start,
+  type SubscribeOptions,
+  type Target,
+} from "./subscriptions.js";
 import type { WaitOptions } from "./waits.js";
 
 const SEND_HOOKS = {
@@ -28,6 +44,8 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
   readonly #receiver: Receiver<ConnectionEvent>;
   readonly #closer: Closer;
   #isClosed = false;
+  /** The joins and subscriptions that are accepted or still wait. */
+  #joinCount = 0;
 
   private constructor(
     channel: Channel,
@@ -35,6 +53,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
     readonly member: Member,
   ) {
     this.#channel = channel;
+    channel.openConnection();
     this.#receiver = new Receiver({
       takeEvent: () => this.#takeEvent(),
       pollSocket: () => channel.pollSocket(),
@@ -77,6 +96,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
       };
       const hasWaitingCall = () => (connection === undefined ? false : connection.#receiver.hasWaitingCall);
       const channel: Channel = new Channel(createConnectTarget(options, false), { handleChange, hasWaitingCall });
+      channel.startConnection();
       signal?.addEventListener("abort", abortHandshake);
     });
   }
@@ -98,12 +118,37 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
 
   /** Requests to join `group`. A view or a refusal follows, unless the connection is already a member. */
   async join(group: string, options: WaitOptions = {}): Promise<void> {
-    await this.#channel.submitRequest(encodeMembershipChange("join", group), options, DEFAULT_HOOKS);
+    await this.#submitJoin(encodeChange("join", group), "now", options);
   }
 
   /** Requests to leave `group`. A view follows if the connection is a member. */
   async leave(group: string, options: WaitOptions = {}): Promise<void> {
-    await this.#channel.submitRequest(encodeMembershipChange("leave", group), options, DEFAULT_HOOKS);
+    await this.#channel.submitRequest(encodeChange("leave", group), options, DEFAULT_HOOKS);
+  }
+
+  /**
+   * Joins the groups and subscribes to the prefixes of `targets`, with no message ordered between them.
+   *
+   * With `after`, it must precede every other join and subscription. The messages since then are replayed, or
+   * `history_unavailable` reports a gap.
+   */
+  async subscribe(targets: Target | readonly Target[], options: SubscribeOptions = {}): Promise<void> {
+    const start = parseStart(options);
+    await this.#submitJoin(encodeSubscribe(start, listTargets(targets)), start, options);
+  }
+
+  /** Ends a subscription. `unsubscribed` follows if the connection has it. */
+  async unsubscribe(prefix: Prefix, options: WaitOptions = {}): Promise<void> {
+    await this.#channel.submitRequest(encodeChange("leave", prefix), options, DEFAULT_HOOKS);
+  }
+
+  /**
+   * Returns the cursor after which a later subscription misses and repeats nothing. It covers the received events, and
+   * also advances with each `progress` event.
+   */
+  getLastCursor(): string | undefined {
+    const { lastCursor } = this.#channel.session;
+    return lastCursor && formatCursor(lastCursor);
   }
 
   /** Waits until every earlier request has a position. Rejects with `SendDeniedError` for unreported denials. */
@@ -140,6 +185,23 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
 
   [Symbol.asyncIterator](): AsyncIterator<ConnectionEvent, undefined> {
     return this.#receiver.createIterator();
+  }
+
+  #submitJoin(frame: Buffer, start: Start, options: WaitOptions): Promise<void> {
+    if (start !== "now" && this.#joinCount > 0) {
+      throw new RangeError("after is set, so the call must precede every other join");
+    }
+    const result = this.#channel.submitRequest(frame, options, {
+      complete: (failure) => {
+        if (failure !== undefined) {
+          this.#joinCount--;
+          throw failure.error;
+        }
+        if (typeof start !== "string") this.#channel.session.lastCursor = start;
+      },
+    });
+    this.#joinCount++;
+    return result;
   }
 
   #takeEvent(): ConnectionEvent | undefined {

@@ -3,6 +3,7 @@
 import { LeaseDeniedError, SendDeniedError } from "./errors.js";
 import {
   type ConnectionEvent,
+  GAP_REASONS,
   JOIN_REFUSALS,
   Member,
   Message,
@@ -12,6 +13,7 @@ import {
   View,
 } from "./events.js";
 import { FrameType, HEADER_BYTES, LENGTH_BYTES } from "./frames.js";
+import { formatCursor, Prefix } from "./subscriptions.js";
 
 /** Reads the fields in `bytes` from `offset` to `end`. */
 export class FieldReader {
@@ -66,6 +68,10 @@ export class FieldReader {
     return this.readText(this.readU8());
   }
 
+  readPrefix(): Prefix {
+    return new Prefix(this.readName(), this.readU32(), this.readU32());
+  }
+
   readMember(): Member {
     const connectionId = this.readU64();
     const isSuspended = this.readBool("is_suspended");
@@ -111,10 +117,12 @@ export class EventDecoder {
     const reader = new FieldReader(bytes, start + HEADER_BYTES, end);
     const type = bytes[start + LENGTH_BYTES];
     switch (type) {
-      case FrameType.message: {
+      case FrameType.message:
+      case FrameType.replayed: {
         const position = reader.readU64();
         const { sender, service, groups } = this.#readEnvelope(reader);
-        return new Message(this.generation, position, sender, service, groups, bytes.subarray(reader.offset, end));
+        const payload = bytes.subarray(reader.offset, end);
+        return new Message(this.generation, position, sender, service, groups, payload, type === FrameType.replayed);
       }
       case FrameType.view: {
         const position = reader.readU64();
@@ -128,6 +136,21 @@ export class EventDecoder {
         const reason = reader.readEnum(JOIN_REFUSALS, "reason");
         return { type: "join_refused", group: reader.readText(), reason };
       }
+      case FrameType.subscription: {
+        const position = reader.readU64();
+        const isSubscribed = reader.readBool("is_subscribed");
+        return { type: isSubscribed ? "subscribed" : "unsubscribed", position, prefix: reader.readPrefix() };
+      }
+      case FrameType.subscriptionRefused: {
+        const reason = reader.readEnum(JOIN_REFUSALS, "reason");
+        return { type: "subscription_refused", prefix: reader.readPrefix(), reason };
+      }
+      case FrameType.progress: {
+        const cursor = formatCursor({ generation: this.generation, position: reader.readU64() });
+        return { type: "progress", cursor, isReplaying: reader.readBool("is_replaying") };
+      }
+      case FrameType.historyUnavailable:
+        return { type: "history_unavailable", reason: reader.readEnum(GAP_REASONS, "reason") };
       case FrameType.sendDenied: {
         const sendIndex = Number(reader.readU64());
         return new SendDeniedError(reader.readText(), sendIndex);

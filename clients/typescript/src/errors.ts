@@ -72,6 +72,16 @@ export class ClosingError extends OrdercastError {
   }
 }
 
+/** Replaces the event `outcome_unknown` if a request comes first. That request was not sent. */
+export class OutcomeUnknownError extends OrdercastError {
+  constructor(
+    /** The ids of the sends, of which a prefix is delivered. */
+    readonly unknownSends: readonly number[],
+  ) {
+    super(`the outcome of ${unknownSends.length} sends is unknown, so they are not resent`);
+  }
+}
+
 /** A reconnecting connection has no open connection. A request was not sent. */
 export class NotConnectedError extends OrdercastError {
   constructor(options?: ErrorOptions) {

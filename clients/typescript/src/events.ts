@@ -1,5 +1,7 @@
 /** The events of a connection, and the protocol's enumerations. Each array is indexed by the value on the wire. */
 
+import { formatCursor, type Prefix } from "./subscriptions.js";
+
 export const SERVICES = ["agreed", "safe"] as const;
 /** Both are delivered in the one agreed order, and `safe` only after every active daemon holds the payload. */
 export type Service = (typeof SERVICES)[number];
@@ -44,16 +46,16 @@ export const JOIN_REFUSALS = ["membership_limit", "invalid_group_name", "access_
 /** Why the daemon refused a join. */
 export type JoinRefusal = (typeof JOIN_REFUSALS)[number];
 
-/** Why the library refused a request. */
-export type Refusal = "daemon_buffer_full" | "send_window_full";
+export const GAP_REASONS = ["expired", "lost", "other_generation", "future_position"] as const;
+/** Why the history lacks messages. */
+export type GapReason = (typeof GAP_REASONS)[number];
+
+/** Why the library refused a request. A resuming connection is `reconnecting` until it can resend. */
+export type Refusal = "daemon_buffer_full" | "send_window_full" | "reconnecting";
 
 /** Returns whether the changed members of a view with `cause` are no longer in the group. */
 export function isRemoval(cause: ViewCause): boolean {
   return cause !== "join" && cause !== "suspended" && cause !== "resumed";
-}
-
-function formatHexadecimal(value: bigint): string {
-  return value.toString(16).padStart(16, "0");
 }
 
 /** A connection, as other clients see it. */
@@ -69,7 +71,7 @@ export class Member {
 
   /** The destination that addresses only this connection. */
   get directAddress(): string {
-    return `@${formatHexadecimal(this.connectionId)}${this.name.slice(this.name.indexOf("@"))}`;
+    return `@${this.connectionId.toString(16).padStart(16, "0")}${this.name.slice(this.name.indexOf("@"))}`;
   }
 }
 
@@ -87,11 +89,13 @@ export class Message {
     readonly groups: readonly string[],
     /** A small payload shares up to 64 KiB of memory with other events, so copy one that you retain. */
     readonly payload: Buffer,
+    /** Whether it comes from the history. */
+    readonly isReplayed = false,
   ) {}
 
   /** Identifies this event, also after a restart of the cluster. */
   get cursor(): string {
-    return `${formatHexadecimal(this.generation)}-${this.position}`;
+    return formatCursor(this);
   }
 }
 
@@ -112,7 +116,7 @@ export class View {
 
   /** Identifies this event, also after a restart of the cluster. */
   get cursor(): string {
-    return `${formatHexadecimal(this.generation)}-${this.position}`;
+    return formatCursor(this);
   }
 }
 
@@ -128,8 +132,36 @@ export interface TailMarker {
   readonly type: "tail_marker";
 }
 
+/** The messages of `prefix` start or end after `position`. That position is no cursor. */
+export interface SubscriptionChange {
+  readonly type: "subscribed" | "unsubscribed";
+  readonly position: bigint;
+  readonly prefix: Prefix;
+}
+
+/** A subscription that had no effect. The connection stays usable. */
+export interface SubscriptionRefused {
+  readonly type: "subscription_refused";
+  readonly prefix: Prefix;
+  readonly reason: JoinRefusal;
+}
+
+/** The connection has had every event up to `cursor`. After a subscription, it arrives every few seconds. */
+export interface Progress {
+  readonly type: "progress";
+  readonly cursor: string;
+  readonly isReplaying: boolean;
+}
+
+/** **Messages are missing.** The replay has ended, and the live events follow. */
+export interface HistoryUnavailable {
+  readonly type: "history_unavailable";
+  readonly reason: GapReason;
+}
+
 /** An event of a plain connection. */
-export type ConnectionEvent = Message | View | JoinRefused | TailMarker;
+export type ConnectionEvent =
+  Message | View | JoinRefused | TailMarker | SubscriptionChange | SubscriptionRefused | Progress | HistoryUnavailable;
 
 /** A reconnecting connection has a new connection. Each group starts again with the connection's own join view. */
 export interface Connected {
@@ -137,11 +169,14 @@ export interface Connected {
   readonly member: Member;
 }
 
-/** The connection has ended. The application misses each group's events from here until its next own join view. */
+/** The connection has ended. Unless it resumes, the application misses each group's events until its next join view. */
 export interface ConnectionLost {
   readonly type: "connection_lost";
   readonly cause: Error;
-  /** The ids of the sends with an unknown outcome. A prefix of them is delivered. Every earlier send is ordered. */
+  /**
+   * The ids of the sends with an unknown outcome. A prefix of them is delivered. Every earlier send is ordered. It is
+   * empty if the connection resumes.
+   */
   readonly unknownSends: readonly number[];
 }
 
@@ -149,6 +184,13 @@ export interface ConnectionLost {
 export interface ConnectFailed {
   readonly type: "connect_failed";
   readonly cause: Error;
+}
+
+/** A resuming connection cannot learn the outcome of some sends, so it does not resend them. */
+export interface OutcomeUnknown {
+  readonly type: "outcome_unknown";
+  /** Their ids. A prefix of them is delivered. */
+  readonly unknownSends: readonly number[];
 }
 
 /** A term of this connection in `election` starts or ends. `token` exceeds the fencing token of every earlier term. */
@@ -159,4 +201,5 @@ export interface TermChange {
 }
 
 /** An event of a reconnecting connection. */
-export type ReconnectingEvent = ConnectionEvent | Connected | ConnectionLost | ConnectFailed | TermChange;
+export type ReconnectingEvent =
+  ConnectionEvent | Connected | ConnectionLost | ConnectFailed | OutcomeUnknown | TermChange;

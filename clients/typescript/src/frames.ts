@@ -1,13 +1,13 @@
 /** The frame types and limits of docs/client-protocol.md, and the encoders of the client's frames. */
 
 import { SERVICES, type Service } from "./events.js";
+import { Prefix, type Start, type Target } from "./subscriptions.js";
 
 export const MAX_PAYLOAD_BYTES = 1 << 20;
 export const MAX_GROUPS_PER_SEND = 64;
 export const MAX_GROUP_NAME_BYTES = 255;
 export const MAX_CLIENT_NAME_BYTES = 64;
-/** The group that lists every daemon as a member. */
-export const DAEMON_GROUP = "$daemons";
+export const MAX_TARGET_BYTES = MAX_PAYLOAD_BYTES;
 
 export const FrameType = {
   hello: 0x01,
@@ -15,12 +15,21 @@ export const FrameType = {
   join: 0x04,
   leave: 0x05,
   flush: 0x06,
+  subscribe: 0x07,
+  unsubscribe: 0x08,
+  predecessor: 0x09,
   message: 0x10,
   view: 0x11,
   joinRefused: 0x12,
   notice: 0x13,
   sendDenied: 0x14,
   tailMarker: 0x15,
+  subscription: 0x16,
+  subscriptionRefused: 0x17,
+  replayed: 0x18,
+  progress: 0x19,
+  historyUnavailable: 0x1a,
+  outcome: 0x1b,
   leaseDenied: 0x1c,
   welcome: 0x20,
   reject: 0x21,
@@ -34,10 +43,11 @@ export const HEADER_BYTES = 5;
 const PROTOCOL_VERSION = 1;
 const REQUEST_OVERHEAD_BYTES = 128;
 const MAX_U32 = 2 ** 32 - 1;
-// `denials`, `single_process`, `tail` and `grant`. Node cannot receive the descriptor of `backlog_file`.
-const CAPABILITIES = (1 << 0) | (1 << 2) | (1 << 5) | (1 << 6);
+// `denials`, `single_process`, `tail`, `grant` and `subscriptions`. Node cannot receive a backlog file's descriptor.
+const CAPABILITIES = (1 << 0) | (1 << 2) | (1 << 5) | (1 << 6) | (1 << 7);
 // `claims` and `lease_denials`.
 const ELECTION_CAPABILITIES = (1 << 1) | (1 << 9);
+const RESENDING_CAPABILITY = 1 << 8;
 const DIRECT_ADDRESS_PREFIX = /^@[0-9a-f]{16}@/;
 const UNPAIRED_SURROGATE = /\p{Surrogate}/u;
 
@@ -53,7 +63,7 @@ export function getFrameType(frame: Buffer): number | undefined {
 /** Returns what `frame` takes of the send window. */
 export function getCostBytes(frame: Buffer): number {
   const type = getFrameType(frame);
-  const isRequest = type === FrameType.send || type === FrameType.join || type === FrameType.leave;
+  const isRequest = type !== FrameType.hello && type !== FrameType.flush && type !== FrameType.predecessor;
   return isRequest ? REQUEST_OVERHEAD_BYTES + frame.length - HEADER_BYTES : 0;
 }
 
@@ -82,6 +92,7 @@ export interface HelloFields {
   name?: string | undefined;
   receiveOwnMessages?: boolean | undefined;
   receiveLimitBytes?: number | undefined;
+  resume?: boolean | undefined;
 }
 
 export function encodeHello(fields: HelloFields, sendsClaims: boolean): Buffer {
@@ -98,7 +109,8 @@ export function encodeHello(fields: HelloFields, sendsClaims: boolean): Buffer {
   offset = frame.writeUInt32LE(limit ?? 0, offset);
   offset = frame.writeUInt8(nameBytes, offset);
   offset += frame.write(name ?? "", offset);
-  frame.writeUInt32LE(CAPABILITIES | (sendsClaims ? ELECTION_CAPABILITIES : 0), offset);
+  const extraCapabilities = (sendsClaims ? ELECTION_CAPABILITIES : 0) | (fields.resume ? RESENDING_CAPABILITY : 0);
+  frame.writeUInt32LE(CAPABILITIES | extraCapabilities, offset);
   return frame;
 }
 
@@ -132,20 +144,81 @@ export function encodeSend(groups: readonly string[], payload: Payload, service:
   const frame = allocateFrame(FrameType.send, bodyBytes);
   let offset = frame.writeUInt8(serviceValue, HEADER_BYTES);
   offset = frame.writeUInt8(groups.length, offset);
-  for (const group of groups) {
-    const nameBytes = frame.write(group, offset + 1);
-    offset = frame.writeUInt8(nameBytes, offset) + nameBytes;
-  }
+  for (const group of groups) offset = writeName(frame, group, offset);
   frame.set(bytes, offset);
   return frame;
 }
 
-export function encodeMembershipChange(type: "join" | "leave", group: string): Buffer {
-  const frame = allocateFrame(FrameType[type], measureName(group, "group", MAX_GROUP_NAME_BYTES));
-  if (group.startsWith("@")) {
-    throw new RangeError(`group ${JSON.stringify(group)} starts with "@", so it is a direct address`);
+function measureJoinedName(name: string, parameter: string): number {
+  const byteCount = measureName(name, parameter, MAX_GROUP_NAME_BYTES);
+  if (name.startsWith("@")) {
+    throw new RangeError(`${parameter} ${JSON.stringify(name)} starts with "@", so it is a direct address`);
   }
-  frame.write(group, HEADER_BYTES);
+  return byteCount;
+}
+
+/** Validates `prefix`, and returns its encoded size. */
+function measurePrefix({ text, shardIndex, shardCount }: Prefix): number {
+  if (!Number.isInteger(shardCount) || shardCount < 1 || shardCount > MAX_U32) {
+    throw new RangeError(`shardCount is ${shardCount}, expected an integer from 1 to ${MAX_U32}`);
+  }
+  if (!Number.isInteger(shardIndex) || shardIndex < 0 || shardIndex >= shardCount) {
+    throw new RangeError(`shardIndex is ${shardIndex}, expected an integer from 0 to ${shardCount - 1}`);
+  }
+  return 9 + (text === "" ? 0 : measureJoinedName(text, "prefix"));
+}
+
+/** Validates `targets`, and returns their size in a subscription. */
+export function measureTargets(targets: Iterable<Target>): number {
+  let byteCount = 0;
+  for (const target of targets) {
+    byteCount += target instanceof Prefix ? 1 + measurePrefix(target) : 2 + measureJoinedName(target, "group");
+  }
+  if (byteCount > MAX_TARGET_BYTES) {
+    throw new RangeError(`the groups and prefixes take ${byteCount} bytes, expected at most ${MAX_TARGET_BYTES}`);
+  }
+  return byteCount;
+}
+
+/** Returns the offset after the name. */
+function writeName(frame: Buffer, name: string, offset: number): number {
+  const nameBytes = frame.write(name, offset + 1);
+  return frame.writeUInt8(nameBytes, offset) + nameBytes;
+}
+
+function writePrefix(frame: Buffer, { text, shardIndex, shardCount }: Prefix, offset: number): number {
+  return frame.writeUInt32LE(shardCount, frame.writeUInt32LE(shardIndex, writeName(frame, text, offset)));
+}
+
+export function encodeSubscribe(start: Start, targets: readonly Target[]): Buffer {
+  const frame = allocateFrame(FrameType.subscribe, (typeof start === "string" ? 1 : 17) + measureTargets(targets));
+  let offset = frame.writeUInt8(typeof start === "string" ? { now: 0, oldest: 2 }[start] : 1, HEADER_BYTES);
+  if (typeof start !== "string") {
+    offset = frame.writeBigUInt64LE(start.position, frame.writeBigUInt64LE(start.generation, offset));
+  }
+  for (const target of targets) {
+    if (target instanceof Prefix) offset = writePrefix(frame, target, frame.writeUInt8(1, offset));
+    else offset = writeName(frame, target, frame.writeUInt8(0, offset));
+  }
+  return frame;
+}
+
+/** Encodes the request that starts or ends the messages of one target. */
+export function encodeChange(type: "join" | "leave", target: Target): Buffer {
+  if (!(target instanceof Prefix)) {
+    const frame = allocateFrame(FrameType[type], measureJoinedName(target, "group"));
+    frame.write(target, HEADER_BYTES);
+    return frame;
+  }
+  if (type === "join") return encodeSubscribe("now", [target]);
+  const frame = allocateFrame(FrameType.unsubscribe, measurePrefix(target));
+  writePrefix(frame, target, HEADER_BYTES);
+  return frame;
+}
+
+export function encodePredecessor(generation: bigint, connectionId: bigint): Buffer {
+  const frame = allocateFrame(FrameType.predecessor, 16);
+  frame.writeBigUInt64LE(connectionId, frame.writeBigUInt64LE(generation, HEADER_BYTES));
   return frame;
 }
 

@@ -16,6 +16,7 @@ export {
   LeaseDeniedError,
   NotConnectedError,
   OrdercastError,
+  OutcomeUnknownError,
   ProtocolError,
   ReceiveBufferFullError,
   RefusedError,
@@ -28,13 +29,19 @@ export type {
   ConnectFailed,
   ConnectionEvent,
   ConnectionLost,
+  GapReason,
+  HistoryUnavailable,
   JoinRefusal,
   JoinRefused,
   NoticeReason,
+  OutcomeUnknown,
+  Progress,
   ReconnectingEvent,
   Refusal,
   RejectReason,
   Service,
+  SubscriptionChange,
+  SubscriptionRefused,
   TailMarker,
   TermChange,
   ViewCause,
@@ -42,13 +49,13 @@ export type {
 export { isRemoval, Member, Message, View } from "./events.js";
 export type { Destinations, Payload } from "./frames.js";
 export {
-  DAEMON_GROUP,
   MAX_CLIENT_NAME_BYTES,
   MAX_GROUP_NAME_BYTES,
   MAX_GROUPS_PER_SEND,
   MAX_PAYLOAD_BYTES,
 } from "./frames.js";
-export type { ConnectOptions, SendOptions } from "./options.js";
+export type { ConnectOptions, ReconnectOptions, SendOptions } from "./options.js";
 export { DEFAULT_LEASE_MS, type ElectionOptions, ReconnectingConnection } from "./reconnecting-connection.js";
 export { getDefaultSocketPath } from "./socket.js";
+export { DAEMON_GROUP, Prefix, type SubscribeOptions, type Target } from "./subscriptions.js";
 export type { WaitOptions } from "./waits.js";

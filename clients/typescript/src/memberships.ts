@@ -1,76 +1,95 @@
-/** The groups of a reconnecting connection, and the pace of its repeated joins. It does no I/O. */
+/** The groups and prefixes of a reconnecting connection, and the pace of its repeated joins. It does no I/O. */
 
-import type { PendingJoins } from "./channel.js";
+import type { PendingFrames } from "./channel.js";
 import type { ConnectionEvent } from "./events.js";
-import { encodeMembershipChange } from "./frames.js";
+import { encodeChange } from "./frames.js";
 import { Queue } from "./queue.js";
+import { getTargetKey, type Target } from "./subscriptions.js";
 
 // Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 const MAX_JOIN_WINDOW = 256;
 // Each overflow divides the window by 4. Messages can cause one too, so requests fail only after three in a row.
 const MIN_UNPACED_JOIN_WINDOW = 16;
 
-/** The written joins of one group whose view or refusal the application has not received. */
+/** The written joins of one target whose view or refusal the application has not received. */
 interface UnansweredJoins {
   count: number;
   /** How many of them can have repeated an accepted join, so that they get no answer. */
   repeatedCount: number;
 }
 
-export class Memberships implements PendingJoins {
-  /** In the order of their joins. */
-  readonly #groups = new Set<string>();
-  /** Those of `groups` with a refusal that can belong to the latest join or to an earlier one. */
-  readonly #refusedGroups = new Set<string>();
-  /** The groups that the current connection has yet to join. */
-  #pendingGroups = new Queue<string>();
+/** The connection has left the target with `key` or was refused, and has no unanswered join of it. */
+export interface Removal {
+  readonly key: string;
+  /** Whether it has ceased to be a target, because its latest join was refused. */
+  readonly isRefused: boolean;
+}
+
+export class Memberships implements PendingFrames {
+  /** By key, in the order of their joins. */
+  readonly targets = new Map<string, Target>();
+
+  /** The keys of those with a refusal that can belong to the latest join or to an earlier one. */
+  readonly #refusedKeys = new Set<string>();
+  /** The targets that the current connection has yet to join. */
+  #pendingTargets = new Queue<Target>();
   readonly #unansweredJoins = new Map<string, UnansweredJoins>();
   #joinWindow = MAX_JOIN_WINDOW;
   #isRejoining = false;
 
-  get hasPendingJoin(): boolean {
-    return this.#pendingGroups.length > 0;
+  get hasPendingFrame(): boolean {
+    return this.#pendingTargets.length > 0;
   }
 
   startRejoin(): void {
-    this.#pendingGroups = new Queue();
-    for (const group of this.#groups) this.#pendingGroups.push(group);
-    this.#isRejoining = this.hasPendingJoin;
+    this.#pendingTargets = new Queue();
+    for (const target of this.targets.values()) this.#pendingTargets.push(target);
+    this.#isRejoining = this.hasPendingFrame;
     this.#unansweredJoins.clear();
-    this.#refusedGroups.clear();
+    this.#refusedKeys.clear();
   }
 
   /** A request need not wait for the application to receive views, unless rejoins keep overflowing. */
-  getDueJoin(isBeforeRequest: boolean): Buffer | undefined {
-    const group = this.#pendingGroups.first;
+  getDueFrame(isBeforeRequest: boolean): Buffer | undefined {
+    const target = this.#pendingTargets.first;
     const isUnpaced = isBeforeRequest && this.#joinWindow >= MIN_UNPACED_JOIN_WINDOW;
     const isDue = isUnpaced || this.#unansweredJoins.size < this.#joinWindow;
-    return group !== undefined && isDue ? encodeMembershipChange("join", group) : undefined;
+    return target !== undefined && isDue ? encodeChange("join", target) : undefined;
   }
 
-  markJoinWritten(): void {
-    const group = this.#pendingGroups.shift();
-    if (group !== undefined) this.recordJoin(group);
+  markFrameWritten(): void {
+    const target = this.#pendingTargets.shift();
+    if (target !== undefined) this.recordJoin(target);
   }
 
-  /** Returns whether the application's latest request for `group` is a join that is not known to be refused. */
-  isJoined(group: string): boolean {
-    return this.#groups.has(group) && !this.#refusedGroups.has(group);
+  /** The caller joins them, and records each join. */
+  takePendingTargets(): Target[] {
+    const targets = this.#pendingTargets.toArray();
+    this.#pendingTargets = new Queue();
+    return targets;
+  }
+
+  /** Returns whether the application's latest request for `target` is a join that is not known to be refused. */
+  isJoined(target: Target): boolean {
+    const key = getTargetKey(target);
+    return this.targets.has(key) && !this.#refusedKeys.has(key);
   }
 
   /** Records a join or leave of the application, which no earlier refusal may undo. */
-  recordChange(type: "join" | "leave", group: string): void {
-    this.#refusedGroups.delete(group);
-    if (type === "join") this.#groups.add(group);
-    else this.#groups.delete(group);
+  recordChange(type: "join" | "leave", target: Target): void {
+    const key = getTargetKey(target);
+    this.#refusedKeys.delete(key);
+    if (type === "join") this.targets.set(key, target);
+    else this.targets.delete(key);
   }
 
   /** Records a join that the current connection has written, or has failed to write because it has ended. */
-  recordJoin(group: string): void {
-    const joins = this.#unansweredJoins.get(group) ?? { count: 0, repeatedCount: 0 };
+  recordJoin(target: Target): void {
+    const key = getTargetKey(target);
+    const joins = this.#unansweredJoins.get(key) ?? { count: 0, repeatedCount: 0 };
     joins.count++;
-    if (this.#refusedGroups.has(group)) joins.repeatedCount++;
-    this.#unansweredJoins.set(group, joins);
+    if (this.#refusedKeys.has(key)) joins.repeatedCount++;
+    this.#unansweredJoins.set(key, joins);
   }
 
   /** The daemon has ended the connection as a slow reader. */
@@ -78,23 +97,23 @@ export class Memberships implements PendingJoins {
     if (this.#isRejoining) this.#joinWindow = Math.max(this.#joinWindow >> 2, 1);
   }
 
-  /** Returns a group that is no longer joined, because `event` shows that its latest join was refused. */
-  handleEvent(event: ConnectionEvent, ownId: bigint): string | undefined {
-    if (event.type === "message" || event.type === "tail_marker") return undefined;
-    const { group } = event;
-    if (event.type === "join_refused") {
-      this.#recordAnswer(group);
-      if (this.#groups.has(group)) this.#refusedGroups.add(group);
-    } else if (event.snapshot.length > 0) {
-      this.#recordAnswer(group);
+  handleEvent(event: ConnectionEvent, ownId: bigint): Removal | undefined {
+    if (!("group" in event || "prefix" in event)) return undefined;
+    const key = "group" in event ? event.group : getTargetKey(event.prefix);
+    if (event.type === "join_refused" || event.type === "subscription_refused") {
+      this.#recordAnswer(key);
+      if (this.targets.has(key)) this.#refusedKeys.add(key);
+    } else if (event.type === "subscribed" || (event.type === "view" && event.snapshot.length > 0)) {
+      this.#recordAnswer(key);
       return undefined;
-    } else if (event.cause !== "leave" || !event.changed.some((member) => member.connectionId === ownId)) {
-      return undefined;
+    } else if (event.type === "view") {
+      if (event.cause !== "leave" || !event.changed.some((member) => member.connectionId === ownId)) return undefined;
     }
     // A refusal can overtake the views of an earlier join and leave.
-    if (this.#unansweredJoins.has(group) || !this.#refusedGroups.has(group)) return undefined;
-    this.recordChange("leave", group);
-    return group;
+    if (this.#unansweredJoins.has(key)) return undefined;
+    const isRefused = this.#refusedKeys.delete(key);
+    if (isRefused) this.targets.delete(key);
+    return { key, isRefused };
   }
 
   /** Returns whether `event` is an own join view that a leave and another join follow. Call it after `handleEvent`. */
@@ -104,10 +123,10 @@ export class Memberships implements PendingJoins {
     return joins !== undefined && joins.count > joins.repeatedCount;
   }
 
-  #recordAnswer(group: string): void {
-    const joins = this.#unansweredJoins.get(group);
-    if (joins !== undefined && --joins.count === 0) this.#unansweredJoins.delete(group);
-    if (this.#unansweredJoins.size > 0 || this.hasPendingJoin) return;
+  #recordAnswer(key: string): void {
+    const joins = this.#unansweredJoins.get(key);
+    if (joins !== undefined && --joins.count === 0) this.#unansweredJoins.delete(key);
+    if (this.#unansweredJoins.size > 0 || this.hasPendingFrame) return;
     this.#joinWindow = MAX_JOIN_WINDOW;
     this.#isRejoining = false;
   }

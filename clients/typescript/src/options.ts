@@ -20,6 +20,12 @@ export interface ConnectOptions {
   timeoutMs?: number | undefined;
 }
 
+/** The settings of a reconnecting connection. */
+export interface ReconnectOptions extends ConnectOptions {
+  /** Whether it receives the messages that it has missed, and sends its unordered ones again. By default false. */
+  resume?: boolean | undefined;
+}
+
 /** A send that flow control still blocks after `timeoutMs` is rejected with `RefusedError`. */
 export interface SendOptions extends WaitOptions {
   /** The default is `agreed`. */
@@ -27,9 +33,10 @@ export interface SendOptions extends WaitOptions {
 }
 
 /** Validates `options`, and applies the defaults. */
-export function createConnectTarget(options: ConnectOptions, sendsClaims: boolean): ConnectTarget {
+export function createConnectTarget(options: ReconnectOptions, isReconnecting: boolean): ConnectTarget {
   const { socketPath = getDefaultSocketPath(), timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS } = options;
+  if (options.resume && !isReconnecting) throw new RangeError("resume is true, which needs a ReconnectingConnection");
   validateSocketPath(socketPath);
   validateWaitOptions({ timeoutMs });
-  return { socketPath, hello: encodeHello(options, sendsClaims), timeoutMs };
+  return { socketPath, hello: encodeHello(options, isReconnecting), timeoutMs };
 }

@@ -13,6 +13,10 @@ export class Queue<Item> {
     return this.#items[this.#headIndex];
   }
 
+  get last(): Item | undefined {
+    return this.#items.at(-1);
+  }
+
   push(item: Item): void {
     this.#items.push(item);
   }

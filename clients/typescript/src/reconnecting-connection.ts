@@ -5,10 +5,18 @@ import { Closer, recordSendFailure } from "./closer.js";
 import { MAX_LEASE_MS, MIN_LEASE_MS } from "./election.js";
 import { ELECTION_SUFFIX } from "./elections.js";
 import type { Member, ReconnectingEvent } from "./events.js";
-import { type Destinations, encodeSend, listDestinations, type Payload } from "./frames.js";
-import { type ConnectOptions, createConnectTarget, type SendOptions } from "./options.js";
+import { type Destinations, encodeSend, encodeSubscribe, listDestinations, type Payload } from "./frames.js";
+import { createConnectTarget, type ReconnectOptions, type SendOptions } from "./options.js";
 import { Receiver } from "./receiver.js";
 import { Reconnector } from "./reconnector.js";
+import {
+  formatCursor,
+  listTargets,
+  type Prefix,
+  parseStart,
+  type SubscribeOptions,
+  type Target,
+} from "./subscriptions.js";
 import type { WaitOptions } from "./waits.js";
 
 export const DEFAULT_LEASE_MS = 300;
@@ -19,7 +27,7 @@ export interface ElectionOptions extends WaitOptions {
 }
 
 /** An election attributes each own message and each denial in its group to its pending lease message. */
-function validateApplicationGroup(group: string): void {
+function validateApplicationGroup(group: Target): void {
   if (typeof group === "string" && group.endsWith(ELECTION_SUFFIX)) {
     throw new RangeError(`group ${JSON.stringify(group)} ends with "${ELECTION_SUFFIX}", which is reserved`);
   }
@@ -31,9 +39,10 @@ function getElectionGroup(name: string): string {
 }
 
 /**
- * A connection that reconnects and rejoins its groups. It never resends a message.
+ * A connection that reconnects and rejoins its groups. Only `receive` and iteration renew leases.
  *
- * Only `receive` and iteration connect and renew leases, so even a program that only sends must receive.
+ * By default it never resends a message, and only those connect, so even a program that only sends must receive. With
+ * `resume`, it misses no message and sends each exactly once, and connects whenever a request or a send needs that.
  */
 export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>, AsyncDisposable {
   readonly #reconnector: Reconnector;
@@ -42,17 +51,21 @@ export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>,
   readonly #receivesOwnMessages: boolean;
 
   /** Returns at once. The daemon need not be running. */
-  constructor(options: ConnectOptions = {}) {
+  constructor(options: ReconnectOptions = {}) {
     // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
-    const { name = `client-${randomBytes(8).toString("hex")}`, receiveOwnMessages = true } = options;
+    const { name = `client-${randomBytes(8).toString("hex")}`, receiveOwnMessages = true, resume = false } = options;
     this.#receivesOwnMessages = receiveOwnMessages;
-    this.#reconnector = new Reconnector(createConnectTarget({ ...options, name }, true), {
-      hasWaitingCall: () => this.#receiver.hasWaitingCall,
-      handleChange: () => {
-        this.#receiver.serveCalls();
-        this.#closer.checkProgress();
+    this.#reconnector = new Reconnector(
+      createConnectTarget({ ...options, name }, true),
+      { resume, receiveOwnMessages },
+      {
+        hasWaitingCall: () => this.#receiver.hasWaitingCall,
+        handleChange: () => {
+          this.#receiver.serveCalls();
+          this.#closer.checkProgress();
+        },
       },
-    });
+    );
     this.#receiver = new Receiver(this.#reconnector);
     this.#closer = new Closer(this.#reconnector);
   }
@@ -70,7 +83,8 @@ export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>,
   /**
    * Like `Connection.send`. Returns the send's id, which increases across all connections.
    *
-   * From the end of a connection until the next `connected` event, it rejects with `NotConnectedError`.
+   * From the end of a connection until the next `connected` event, it rejects with `NotConnectedError`. With `resume`,
+   * it instead waits, and is refused after `timeoutMs`.
    */
   send(groups: Destinations, payload: Payload, options: SendOptions = {}): Promise<number> {
     try {
@@ -84,7 +98,7 @@ export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>,
     }
   }
 
-  /** Like `Connection.flush`, for the current connection. It does not cover earlier `unknownSends`. */
+  /** Like `Connection.flush`, for the current connection, or with `resume`, for as many as it takes. */
   async flush(options: WaitOptions = {}): Promise<void> {
     await this.#reconnector.submitFlush(options);
   }
@@ -99,6 +113,25 @@ export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>,
   async leave(group: string, options: WaitOptions = {}): Promise<void> {
     validateApplicationGroup(group);
     await this.#reconnector.changeMembership("leave", group, options);
+  }
+
+  /** Like `Connection.subscribe` and `join`. `after` needs `resume`, and the call must then be the first. */
+  async subscribe(targets: Target | readonly Target[], options: SubscribeOptions = {}): Promise<void> {
+    const start = parseStart(options);
+    const targetList = listTargets(targets);
+    targetList.forEach(validateApplicationGroup);
+    await this.#reconnector.subscribe(encodeSubscribe(start, targetList), start, targetList, options);
+  }
+
+  /** Like `leave`, for a prefix. */
+  async unsubscribe(prefix: Prefix, options: WaitOptions = {}): Promise<void> {
+    await this.#reconnector.changeMembership("leave", prefix, options);
+  }
+
+  /** See `Connection.getLastCursor`. With `resume`, it outlasts each connection. */
+  getLastCursor(): string | undefined {
+    const cursor = this.#reconnector.getLastCursor();
+    return cursor && formatCursor(cursor);
   }
 
   /** See `Connection.getMembers`. */

@@ -1,8 +1,8 @@
 /**
- * The state of a reconnecting connection. Only `takeEvent` moves it between its states.
+ * The state of a reconnecting connection. `takeEvent` moves it between its states, and if it resumes, so does each change
+ * while a request or an unconfirmed send waits.
  *
- * States: waiting for `retryTime` (no channel), connecting (a channel, no member), connected, and closed. Invariant:
- * each connection has its own channel, so no request continues on a later connection.
+ * States: waiting for `retryTime`, connecting, connected (a member), and closed.
  */
 
 import { Channel, type RequestHooks } from "./channel.js";
@@ -14,14 +14,19 @@ import {
   isEndingError,
   LeaseDeniedError,
   NotConnectedError,
+  OutcomeUnknownError,
+  ReceiveBufferFullError,
   RejectedError,
   SendDeniedError,
 } from "./errors.js";
+import { EventQueue } from "./event-queue.js";
 import type { ConnectionEvent, Member, ReconnectingEvent } from "./events.js";
-import { encodeMembershipChange } from "./frames.js";
+import { encodeChange } from "./frames.js";
 import { Memberships } from "./memberships.js";
-import { Queue } from "./queue.js";
 import type { EventSource } from "./receiver.js";
+import { Resumption } from "./resumption.js";
+import { SendLog } from "./send-log.js";
+import { type Cursor, getTargetKey, type Start, type Target } from "./subscriptions.js";
 import type { ConnectTarget, Listener } from "./transport.js";
 import { validateWaitOptions, type WaitOptions } from "./waits.js";
 
@@ -33,144 +38,160 @@ function isPermanentFailure(error: Error): boolean {
 }
 
 export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
-  member: Member | undefined;
-  /** The library's own events: at most two for each term, and one for each connection. */
-  readonly #events = new Queue<ReconnectingEvent>();
-  readonly elections = new Elections((change) => this.#events.push(change));
+  readonly elections = new Elections((change) => this.#queueEvent(change));
 
+  readonly #events = new EventQueue();
   readonly #memberships = new Memberships();
-  #channel: Channel | undefined;
+  readonly #sends: SendLog;
+  /** Undefined without the option. */
+  readonly #resumption: Resumption | undefined;
+  readonly #channel: Channel;
+  #member: Member | undefined;
   #isClosed = false;
+  #isConnecting = false;
   #retryTime = 0;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
+  #retryTimer: NodeJS.Timeout | undefined;
   #reportedFailure: string | undefined;
-  /** Whether a call has failed because of the end of the last connection. */
-  #isLossReported = false;
-  #nextSendId = 0;
-  /** For each of the latest sends that is not known to be ordered, `sentBytes` after it. The window bounds them. */
-  #unconfirmedOffsets = new Queue<number>();
+  /** The channel reports changes within a transition, which must not start another one. */
+  #isInTransition = false;
+  #hasDeferredChange = false;
 
   constructor(
-    private readonly target: ConnectTarget,
+    target: ConnectTarget,
+    { resume, receiveOwnMessages }: { resume: boolean; receiveOwnMessages: boolean },
     private readonly listener: Listener,
-  ) {}
+  ) {
+    this.#sends = new SendLog(resume);
+    this.#resumption = resume ? new Resumption(this.#memberships, this.#sends, receiveOwnMessages) : undefined;
+    this.#channel = new Channel(target, { ...listener, handleChange: () => this.#handleChange() }, this.#resumption);
+  }
+
+  get member(): Member | undefined {
+    return this.#isClosed ? undefined : this.#member;
+  }
 
   getMembers(group: string): Member[] | undefined {
-    return this.member && this.#channel?.session.getMembers(group);
+    return this.member && this.#channel.session.getMembers(group);
   }
 
   getFencingToken(name: string): bigint | undefined {
-    const isOpen = this.member !== undefined && this.#channel?.session.endError === undefined;
+    const isOpen = this.member !== undefined && this.#channel.session.endError === undefined;
     return isOpen ? this.elections.getToken(name) : undefined;
+  }
+
+  getLastCursor(): Cursor | undefined {
+    const entry = this.#events.first;
+    return entry === undefined ? this.#getStreamCursor() : entry.earlierCursor;
   }
 
   /** `onFailure` is called as soon as the result is known. */
   submitSend(frame: Buffer, options: WaitOptions, onFailure: (error: unknown) => void): Promise<number> {
-    const channel = this.#getConnectedChannel();
-    return channel.submitRequest(frame, options, {
+    this.#requireConnection();
+    return this.#channel.submitRequest(frame, options, {
       complete: (failure) => {
-        if (failure !== undefined) {
-          onFailure(failure.error);
-          throw this.#convertError(failure.error);
-        }
-        this.#removeConfirmedOffsets(channel);
-        this.#unconfirmedOffsets.push(channel.session.sentBytes);
-        return this.#nextSendId++;
+        if (failure === undefined) return this.#sends.recordSend(frame, this.#channel.session);
+        onFailure(failure.error);
+        throw this.#convertError(failure.error);
       },
     });
   }
 
   submitFlush(options: WaitOptions): Promise<void> {
-    return this.#getConnectedChannel().submitRequest(undefined, options, {
+    this.#requireConnection();
+    const resumption = this.#resumption;
+    const earlierUnknownSends = resumption?.unknownSends;
+    return this.#channel.submitRequest(undefined, options, {
       complete: (failure) => {
         if (failure !== undefined) throw this.#convertError(failure.error);
+        // Another call has reported them while the flush waited.
+        if (resumption !== undefined && resumption.unknownSends !== earlierUnknownSends) {
+          throw new OutcomeUnknownError(resumption.unknownSends);
+        }
       },
     });
   }
 
   /** The change also succeeds without a connection. `onSuccess` is called in the order of the requests. */
-  async changeMembership(type: "join" | "leave", group: string, options: WaitOptions, onSuccess?: () => void) {
-    const frame = encodeMembershipChange(type, group);
-    const memberships = this.#memberships;
-    const channel = this.member && this.#channel;
+  async changeMembership(type: "join" | "leave", target: Target, options: WaitOptions, onSuccess?: () => void) {
+    const frame = encodeChange(type, target);
     const hooks: RequestHooks<void> = {
-      // The daemon can refuse a repeated join although the connection stays a member.
-      isRedundant: () => type === "join" && memberships.isJoined(group),
+      // A resumption writes the changes by itself. The daemon can refuse a repeated join of a member.
+      isRedundant: () => this.#resumption !== undefined || (type === "join" && this.#memberships.isJoined(target)),
       complete: (failure) => {
-        if (failure !== undefined && channel !== undefined) {
-          if (this.#isClosed || !isEndingError(failure.error)) throw this.#convertError(failure.error);
-          channel.hasUnsentChange = true;
+        if (failure !== undefined) {
+          if (this.#isClosed || !isEndingError(failure.error)) throw failure.error;
+          this.#channel.hasUnsentChange = true;
         }
-        if (type === "leave") this.elections.removeElection(group);
-        else if (channel !== undefined && !memberships.isJoined(group)) memberships.recordJoin(group);
-        memberships.recordChange(type, group);
+        if (type === "join") this.#resumption?.reserveJoins("now", [target], this.#member !== undefined);
+        this.#recordChange(type, target);
         onSuccess?.();
       },
     };
     this.#requireOpen();
-    if (channel !== undefined) return channel.submitRequest(frame, options, hooks);
+    if (this.#member ?? this.#resumption) return this.#channel.submitRequest(frame, options, hooks);
     validateWaitOptions(options);
     hooks.complete();
   }
 
+  async subscribe(frame: Buffer, start: Start, targets: readonly Target[], options: WaitOptions): Promise<unknown> {
+    const resumption = this.#resumption;
+    if (resumption === undefined) {
+      if (start !== "now") throw new RangeError("after is set, which needs the option resume");
+      return Promise.all(targets.map((target) => this.changeMembership("join", target, options)));
+    }
+    return this.#channel.submitRequest(frame, options, {
+      isRedundant: () => true,
+      complete: (failure) => {
+        if (failure !== undefined) throw failure.error;
+        resumption.reserveJoins(start, targets, this.#member !== undefined);
+        for (const target of targets) this.#recordChange("join", target);
+      },
+    });
+  }
+
   takeEvent(): ReconnectingEvent | undefined {
-    for (;;) {
-      this.#requireOpen();
-      const { member } = this;
-      const channel = member && this.#channel;
-      if (channel !== undefined && this.elections.getScanDelayMs() <= 0) this.#scanElections(channel, false);
-      if (this.#events.length > 0) return this.#events.shift();
-      if (member === undefined || channel === undefined) {
-        if (!this.#advanceAttempt()) return undefined;
-        continue;
-      }
-      const event = this.#takeChannelEvent(channel);
-      if (event !== undefined) {
-        if (!this.#consumeEvent(event, channel, member.connectionId)) return event;
-      } else if (channel.session.endError !== undefined) {
-        this.#recordLoss(channel, channel.session.endError);
-      } else if (!this.elections.hasDeferredClaim) {
-        return undefined;
-      } else if (!channel.pollSocket()) {
-        this.#scanElections(channel, true);
-      }
+    this.#requireOpen();
+    this.#isInTransition = true;
+    try {
+      return this.#advanceToEvent();
+    } finally {
+      this.#isInTransition = false;
     }
   }
 
   pollSocket(): boolean {
-    return this.#channel?.pollSocket() ?? false;
+    return this.#channel.pollSocket();
   }
 
   getWakeupDelayMs(): number {
-    return this.#channel === undefined ? this.#retryTime - performance.now() : this.elections.getScanDelayMs();
+    const isWaiting = this.#member === undefined && !this.#isConnecting;
+    return isWaiting ? this.#retryTime - performance.now() : this.elections.getScanDelayMs();
   }
 
   beginClose(): Channel | undefined {
-    const channel = this.member && this.#channel;
-    const isReported = channel?.isEndReported ?? this.#isLossReported;
+    const { isEndReported } = this.#channel;
     this.#isClosed = true;
-    this.member = undefined;
-    this.#channel?.beginClose();
-    this.listener.handleChange();
-    if (isReported) return undefined;
-    for (const event of this.#events.toArray()) {
-      if (event.type === "connection_lost" && event.unknownSends.length > 0) throw event.cause;
-    }
-    return channel;
+    this.#resumption?.beginClose();
+    this.#channel.beginClose();
+    if (isEndReported) return undefined;
+    this.#events.throwUnreportedLoss();
+    return this.#channel;
   }
 
   disconnect(): void {
-    this.#channel?.disconnect();
+    clearTimeout(this.#retryTimer);
+    this.#channel.disconnect();
   }
 
   #requireOpen(): void {
     if (this.#isClosed) throw new ClosedError();
   }
 
-  #getConnectedChannel(): Channel {
+  #requireConnection(): void {
     this.#requireOpen();
-    if (this.member !== undefined && this.#channel !== undefined) return this.#channel;
-    this.#isLossReported = true;
+    if (this.#member !== undefined || this.#resumption !== undefined) return;
+    this.#channel.isEndReported = true;
     throw new NotConnectedError();
   }
 
@@ -178,13 +199,124 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     return isEndingError(error) && !this.#isClosed ? new NotConnectedError({ cause: error }) : error;
   }
 
-  #scanElections(channel: Channel, isDrained: boolean): void {
-    this.elections.scanElections((frame) => channel.tryRequest(frame), isDrained);
+  /** Returns the cursor after the queued events. */
+  #getStreamCursor(): Cursor | undefined {
+    const start = this.#resumption?.start;
+    return this.#channel.session.lastCursor ?? (typeof start === "object" ? start : undefined);
   }
 
-  #takeChannelEvent(channel: Channel): ConnectionEvent | undefined {
+  #queueEvent(event: ReconnectingEvent): void {
+    this.#events.addEvent(event, this.#getStreamCursor());
+  }
+
+  #recordChange(type: "join" | "leave", target: Target): void {
+    const memberships = this.#memberships;
+    const key = getTargetKey(target);
+    const hasEffect = type === "join" ? !memberships.isJoined(target) : memberships.targets.has(key);
+    if (hasEffect) this.#resumption?.recordChange(type, target, this.#member !== undefined);
+    if (type === "leave") this.elections.removeElection(key);
+    else if (hasEffect && this.#member !== undefined) memberships.recordJoin(target);
+    memberships.recordChange(type, target);
+  }
+
+  #handleChange(): void {
+    if (!this.#isInTransition) {
+      this.listener.handleChange();
+      if (this.#needsRestoration()) this.#restoreConnection();
+    } else if (!this.#hasDeferredChange) {
+      this.#hasDeferredChange = true;
+      queueMicrotask(() => {
+        this.#hasDeferredChange = false;
+        this.#handleChange();
+      });
+    }
+  }
+
+  #needsRestoration(): boolean {
+    const channel = this.#channel;
+    return channel.isReconnecting && (channel.hasWaitingRequest || !this.#sends.isConfirmed(channel.session));
+  }
+
+  /** The events of an ended connection precede the next one. */
+  #restoreConnection(): void {
+    this.#isInTransition = true;
     try {
-      return channel.takeEvent();
+      while (this.#needsRestoration() && (this.#member ? this.#readEventAhead(this.#member) : this.#advanceAttempt()));
+    } catch (error) {
+      this.#channel.failRequests(error);
+    } finally {
+      this.#isInTransition = false;
+    }
+    clearTimeout(this.#retryTimer);
+    if (this.#member === undefined && !this.#isConnecting) {
+      this.#retryTimer = setTimeout(() => this.#handleChange(), Math.max(this.getWakeupDelayMs(), 0));
+    }
+    this.listener.handleChange();
+  }
+
+  /** Returns whether the state has changed. */
+  #readEventAhead({ connectionId }: Member): boolean {
+    const { session } = this.#channel;
+    // The bound covers the buffered events of an ended connection, and the rest in its socket.
+    if (!this.#isClosed && this.#events.exceedsLimit(2 * session.receiveLimitBytes)) {
+      throw new ReceiveBufferFullError("the events before the next connection");
+    }
+    const earlierCursor = this.#getStreamCursor();
+    const { reportedDenialCount } = session;
+    let event: ConnectionEvent | undefined;
+    try {
+      event = this.#takeChannelEvent();
+    } catch {
+      // A later call reports the denial.
+      session.reportedDenialCount = reportedDenialCount;
+      return true;
+    }
+    if (event === undefined) {
+      if (session.endError === undefined) return false;
+      this.#recordLoss(session.endError, connectionId);
+    } else if (!this.#consumeEvent(event, connectionId)) {
+      this.#events.addEvent(event, earlierCursor);
+    }
+    return true;
+  }
+
+  /** Returns undefined if the next event needs a wait. */
+  #advanceToEvent(): ReconnectingEvent | undefined {
+    const channel = this.#channel;
+    for (;;) {
+      const { session } = channel;
+      const member = this.#member;
+      if (member !== undefined && this.elections.getScanDelayMs() <= 0) this.#scanElections(false);
+      // An ended connection has no event for these denials.
+      if (session.reportedDenialCount < session.earlierDenialCount) throw session.takeDenialError();
+      if (this.#events.first !== undefined) return this.#events.removeEvent();
+      if (this.#resumption?.takeUnreportedOutcome()) {
+        return { type: "outcome_unknown", unknownSends: this.#resumption.unknownSends };
+      }
+      if (member === undefined) {
+        if (!this.#advanceAttempt()) return undefined;
+        continue;
+      }
+      const event = this.#takeChannelEvent();
+      if (event !== undefined) {
+        if (!this.#consumeEvent(event, member.connectionId)) return event;
+      } else if (session.endError !== undefined) {
+        this.#recordLoss(session.endError, member.connectionId);
+      } else if (!this.elections.hasDeferredClaim) {
+        return undefined;
+      } else if (!channel.pollSocket()) {
+        this.#scanElections(true);
+      }
+    }
+  }
+
+  #scanElections(isDrained: boolean): void {
+    this.elections.scanElections((frame) => this.#channel.tryRequest(frame), isDrained);
+  }
+
+  #takeChannelEvent(): ConnectionEvent | undefined {
+    try {
+      return this.#channel.takeEvent();
     } catch (error) {
       const isDenial = error instanceof SendDeniedError || error instanceof LeaseDeniedError;
       if (isDenial && error.group !== undefined) this.elections.handleDenial(error.group);
@@ -193,63 +325,68 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   }
 
   /** Updates the memberships and the elections, and returns whether `event` is not for the application. */
-  #consumeEvent(event: ConnectionEvent, channel: Channel, ownId: bigint): boolean {
+  #consumeEvent(event: ConnectionEvent, ownId: bigint): boolean {
+    if (event.type === "message") {
+      return this.#resumption?.isIgnoredMessage(event) || this.elections.handleEvent(event, ownId, false);
+    }
     const memberships = this.#memberships;
-    const refusedGroup = memberships.handleEvent(event, ownId);
-    if (refusedGroup !== undefined) this.elections.removeElection(refusedGroup);
+    const removal = memberships.handleEvent(event, ownId);
+    if (removal?.isRefused) this.elections.removeElection(removal.key);
+    if (removal !== undefined) this.#resumption?.handleRemoval(removal.key);
     const isConsumed = this.elections.handleEvent(event, ownId, memberships.isSupersededView(event));
-    if (event.type !== "message" && memberships.hasPendingJoin) channel.advanceRequests();
+    if (memberships.hasPendingFrame) this.#channel.advanceRequests();
     return isConsumed;
   }
 
-  #removeConfirmedOffsets({ session }: Channel): void {
-    while ((this.#unconfirmedOffsets.first ?? Infinity) <= session.confirmedBytes) this.#unconfirmedOffsets.shift();
-  }
-
   /** The channel must have no more events. */
-  #recordLoss(channel: Channel, cause: Error): void {
-    // No flush covers an earlier connection, so the denials that its end has discarded are reported here.
-    const denialError = channel.session.takeDenialError();
-    if (denialError !== undefined) throw denialError;
-    this.#removeConfirmedOffsets(channel);
-    const { length } = this.#unconfirmedOffsets;
-    const unknownSends = Array.from({ length }, (_, index) => this.#nextSendId - length + index);
-    this.#unconfirmedOffsets = new Queue();
-    if (cause instanceof DisconnectedError && cause.reason === "slow_reader") this.#memberships.handleOverflow();
+  #recordLoss(cause: Error, connectionId: bigint): void {
+    const { session } = this.#channel;
     this.elections.withdrawCandidacies();
-    this.#events.push({ type: "connection_lost", cause, unknownSends });
-    this.#isLossReported = channel.isEndReported;
-    this.member = undefined;
     this.#scheduleAttempt();
+    this.#member = undefined;
+    this.#resumption?.handleEnd(session, connectionId);
+    if (cause instanceof DisconnectedError && cause.reason === "slow_reader") this.#memberships.handleOverflow();
+    this.#queueEvent({ type: "connection_lost", cause, unknownSends: this.#sends.handleEnd(session, connectionId) });
+    this.#channel.advanceRequests();
   }
 
   #scheduleAttempt(): void {
-    this.#channel?.disconnect();
-    this.#channel = undefined;
+    this.#channel.resetConnection();
+    this.#isConnecting = false;
     this.#retryTime = performance.now() + this.#retryDelayMs;
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_DELAY_MS);
   }
 
   /** Returns whether the attempt has ended. */
   #advanceAttempt(): boolean {
-    if (this.#channel === undefined && performance.now() < this.#retryTime) return false;
-    this.#channel ??= new Channel(this.target, this.listener);
-    const { member, endError } = this.#channel.session;
-    if (member !== undefined) {
-      this.member = member;
-      this.#retryDelayMs = MIN_RETRY_DELAY_MS;
-      this.#reportedFailure = undefined;
-      this.#events.push({ type: "connected", member });
-      this.#memberships.startRejoin();
-      this.#channel.pendingJoins = this.#memberships;
-      this.#channel.advanceRequests();
+    if (!this.#isConnecting) {
+      if (performance.now() < this.#retryTime) return false;
+      this.#isConnecting = true;
+      this.#channel.startConnection();
+    }
+    const { member, generation, endError } = this.#channel.session;
+    if (member !== undefined && (this.#resumption === undefined || generation !== 0n)) {
+      this.#openConnection(member);
       return true;
     }
-    if (endError === undefined) return false;
+    // The notice follows that WELCOME. No successor could learn the outcome of a send that preceded it.
+    const cause = member === undefined ? endError : new DisconnectedError("no_quorum");
+    if (cause === undefined) return false;
     this.#scheduleAttempt();
-    if (isPermanentFailure(endError)) throw endError;
-    if (endError.message !== this.#reportedFailure) this.#events.push({ type: "connect_failed", cause: endError });
-    this.#reportedFailure = endError.message;
+    if (isPermanentFailure(cause)) throw cause;
+    if (cause.message !== this.#reportedFailure) this.#queueEvent({ type: "connect_failed", cause });
+    this.#reportedFailure = cause.message;
     return true;
+  }
+
+  #openConnection(member: Member): void {
+    this.#member = member;
+    this.#retryDelayMs = MIN_RETRY_DELAY_MS;
+    this.#reportedFailure = undefined;
+    this.#memberships.startRejoin();
+    this.#resumption?.openConnection();
+    this.#queueEvent({ type: "connected", member });
+    this.#channel.openConnection(this.#resumption ?? this.#memberships);
+    this.#channel.advanceRequests();
   }
 }

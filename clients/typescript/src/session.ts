@@ -16,8 +16,9 @@ import {
   type Refusal,
   type View,
 } from "./events.js";
-import { FrameType, getFrameType, HEADER_BYTES, LENGTH_BYTES } from "./frames.js";
+import { FrameType, getCostBytes, getFrameType, HEADER_BYTES, LENGTH_BYTES } from "./frames.js";
 import { Queue } from "./queue.js";
+import { type Cursor, parseCursor } from "./subscriptions.js";
 
 const MAX_FRAME_LENGTH = 32_769;
 const MAX_EVENT_LENGTH = 1 << 30;
@@ -27,6 +28,11 @@ const EVENT_TYPES: ReadonlySet<number | undefined> = new Set([
   FrameType.joinRefused,
   FrameType.sendDenied,
   FrameType.tailMarker,
+  FrameType.subscription,
+  FrameType.subscriptionRefused,
+  FrameType.replayed,
+  FrameType.progress,
+  FrameType.historyUnavailable,
   FrameType.leaseDenied,
 ]);
 
@@ -40,6 +46,7 @@ function readFrameBytes(bytes: Buffer, offset: number, maxLength = MAX_FRAME_LEN
 export class Session {
   /** Set by the handshake. */
   member: Member | undefined;
+  generation = 0n;
   silenceTimeoutMs = Infinity;
   receiveLimitBytes = Infinity;
   /** What to throw after the last event. */
@@ -47,9 +54,16 @@ export class Session {
   /** The total cost of the accepted requests, and that of their confirmed prefix. */
   sentBytes = 0;
   confirmedBytes = 0;
+  requestCount = 0;
+  /** Once it has arrived: the predecessor's first `requestCount` requests are ordered or refused. */
+  outcome: { requestCount: number; deniedSendCount: number } | "unknown" | undefined;
+  /** That of the last taken message, view or progress event before any tail marker. */
+  lastCursor: Cursor | undefined;
   /** The size of the events that the application has not taken. */
   bufferedBytes = 0;
-  /** The denied sends that a call has reported. */
+  /** The denied sends of the client's earlier connections. */
+  earlierDenialCount = 0;
+  /** The denied sends that a call has reported, including those of earlier connections. */
   reportedDenialCount = 0;
 
   #deniedSendCount = 0;
@@ -57,6 +71,7 @@ export class Session {
   #sendWindowBytes = 0;
   #isDaemonFull = false;
   #isDiscarding = false;
+  #hasTailMarker = false;
   #decoder = new EventDecoder(0n);
   readonly #incompleteFrame = Buffer.allocUnsafeSlow(LENGTH_BYTES + MAX_FRAME_LENGTH);
   #incompleteBytes = 0;
@@ -69,6 +84,17 @@ export class Session {
 
   get isReceiveBufferFull(): boolean {
     return this.bufferedBytes >= this.receiveLimitBytes;
+  }
+
+  get ownDenialCount(): number {
+    return Math.max(this.#deniedSendCount, this.#takenDenialCount);
+  }
+
+  /** Counts a frame whose last byte is in the socket. */
+  handleWrittenFrame(frame: Buffer): void {
+    const costBytes = getCostBytes(frame);
+    this.sentBytes += costBytes;
+    if (costBytes > 0) this.requestCount++;
   }
 
   /** Handles the next bytes of the stream, and keeps no reference to them. A final or invalid frame sets `endError`. */
@@ -100,10 +126,10 @@ export class Session {
     }
     if (event instanceof Error) {
       this.#takenDenialCount++;
-      this.reportedDenialCount = Math.max(this.reportedDenialCount, this.#takenDenialCount);
+      this.reportedDenialCount = Math.max(this.reportedDenialCount, this.earlierDenialCount + this.#takenDenialCount);
       throw event;
     }
-    if (event.type === "view") this.#applyView(event);
+    this.#applyEvent(event);
     return event;
   }
 
@@ -116,8 +142,9 @@ export class Session {
 
   /** Returns an error if the daemon has denied more than `reportedCount` sends, which then count as reported. */
   takeDenialError(reportedCount = this.reportedDenialCount): SendDeniedError | undefined {
-    if (this.#deniedSendCount <= reportedCount) return undefined;
-    this.reportedDenialCount = Math.max(this.reportedDenialCount, this.#deniedSendCount);
+    const denialCount = this.earlierDenialCount + this.#deniedSendCount;
+    if (denialCount <= reportedCount) return undefined;
+    this.reportedDenialCount = Math.max(this.reportedDenialCount, denialCount);
     return new SendDeniedError();
   }
 
@@ -129,7 +156,8 @@ export class Session {
   /** Returns why the request in `frame` must not be written now. */
   getRefusal(frame: Buffer): Refusal | undefined {
     if (this.#isDaemonFull && getFrameType(frame) === FrameType.send) return "daemon_buffer_full";
-    return this.sentBytes - this.confirmedBytes >= this.#sendWindowBytes ? "send_window_full" : undefined;
+    const isWindowFull = this.sentBytes - this.confirmedBytes >= this.#sendWindowBytes;
+    return isWindowFull && getCostBytes(frame) > 0 ? "send_window_full" : undefined;
   }
 
   /** Continues the incomplete frame of the previous input, and returns how many of `bytes` belong to it. */
@@ -185,6 +213,10 @@ export class Session {
       if (reader.remainingBytes > 0) this.#deniedSendCount = Number(reader.readU64());
     } else if (type === FrameType.fragment) {
       this.#handleFragment(reader.bytes.subarray(reader.offset, reader.end));
+    } else if (type === FrameType.outcome) {
+      const readCount = () => Number(reader.readU64());
+      this.outcome =
+        reader.remainingBytes > 0 ? { requestCount: readCount(), deniedSendCount: readCount() } : "unknown";
     } else if (type === FrameType.notice) {
       this.endError = new DisconnectedError(reader.readEnum(NOTICE_REASONS, "reason"));
     } else {
@@ -206,7 +238,8 @@ export class Session {
     if (reader.remainingBytes === 0) throw new RangeError("WELCOME has no generation, which needs daemon 0.3.0");
     // The granted capabilities.
     reader.readU32();
-    this.#decoder = new EventDecoder(reader.readU64());
+    this.generation = reader.readU64();
+    this.#decoder = new EventDecoder(this.generation);
     this.member = new Member(connectionId, name, false);
   }
 
@@ -221,6 +254,16 @@ export class Session {
     this.#fragmentedEvent = undefined;
     this.#fragmentedBytes = 0;
     this.#appendBatch(event);
+  }
+
+  /** `subscribed` is no cursor, because it can precede the report of a gap. */
+  #applyEvent(event: ConnectionEvent): void {
+    const { type } = event;
+    if (type === "view") this.#applyView(event);
+    if (type === "tail_marker") this.#hasTailMarker = true;
+    if (this.#hasTailMarker) return;
+    if (type === "message" || type === "view") this.lastCursor = event;
+    else if (type === "progress") this.lastCursor = parseCursor(event.cursor);
   }
 
   #applyView(view: View): void {

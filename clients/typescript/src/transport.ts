@@ -1,12 +1,11 @@
 /**
  * Moves bytes between a socket and a session: the handshake, whole frames, the read-ahead and the silence timeout.
  *
- * States: connecting (no `session.member`), open, write-closed (events are still readable), and ended
+ * States: not started, connecting (no `session.member`), open, write-closed (events are still readable), and ended
  * (`session.endError`). Invariant: at most one frame is partly written, and no other frame starts before its end.
  */
 
 import { ConnectError, DaemonLostError, DaemonSilentError, TimeoutError } from "./errors.js";
-import { getCostBytes } from "./frames.js";
 import { Session } from "./session.js";
 import { NonBlockingSocket } from "./socket.js";
 import { MAX_TIMER_MS } from "./waits.js";
@@ -38,7 +37,7 @@ export class Transport {
   /** Whether the daemon accepts no more frames. */
   isWriteClosed = false;
 
-  #socket: NonBlockingSocket;
+  #socket: NonBlockingSocket | undefined;
   #partialFrame: Buffer | undefined;
   #partialOffset = 0;
   #writeBlockedTime: number | undefined;
@@ -49,14 +48,11 @@ export class Transport {
   /** For the timeout of the handshake, and then for that of silence. */
   #timeoutTimer: NodeJS.Timeout | undefined;
 
-  /** Starts to connect. Only the event loop calls `listener`. */
+  /** Only the event loop calls `listener`. */
   constructor(
     private readonly target: ConnectTarget,
     private readonly listener: Listener,
-  ) {
-    this.#socket = this.#openSocket();
-    if (target.timeoutMs !== Infinity) this.#timeoutTimer = setTimeout(() => this.#expireHandshake(), target.timeoutMs);
-  }
+  ) {}
 
   get hasPartialFrame(): boolean {
     return this.#partialFrame !== undefined;
@@ -69,6 +65,12 @@ export class Transport {
 
   get isSenderReadDue(): boolean {
     return performance.now() - this.#lastReadAttemptTime > SENDER_READ_INTERVAL_MS;
+  }
+
+  startConnection(): void {
+    const { timeoutMs } = this.target;
+    this.#socket = this.#openSocket();
+    if (timeoutMs !== Infinity) this.#timeoutTimer = setTimeout(() => this.#expireHandshake(), timeoutMs);
   }
 
   /** Returns whether the socket took at least the first byte. `finishFrame` writes the rest. */
@@ -88,7 +90,7 @@ export class Transport {
     if (session.endError !== undefined) return false;
     const now = performance.now();
     this.#lastReadAttemptTime = now;
-    const bytes = session.isReceiveBufferFull ? undefined : this.#socket.readBytes();
+    const bytes = session.isReceiveBufferFull ? undefined : this.#socket?.readBytes();
     if (bytes !== undefined) {
       this.#handleInput(bytes);
       return true;
@@ -104,7 +106,7 @@ export class Transport {
   updateReading(isCreditAwaited = this.#isCreditAwaited): void {
     this.#isCreditAwaited = isCreditAwaited;
     const { endError, bufferedBytes, receiveLimitBytes } = this.session;
-    if (endError === undefined) this.#socket.setReading(bufferedBytes * (isCreditAwaited ? 1 : 2) < receiveLimitBytes);
+    if (endError === undefined) this.#socket?.setReading(bufferedBytes * (isCreditAwaited ? 1 : 2) < receiveLimitBytes);
   }
 
   /** Closes the socket. `error` applies unless the session already has an end error. */
@@ -112,7 +114,7 @@ export class Transport {
     this.session.endError ??= error;
     this.isWriteClosed = true;
     clearTimeout(this.#timeoutTimer);
-    this.#socket.close();
+    this.#socket?.close();
   }
 
   #openSocket(): NonBlockingSocket {
@@ -176,7 +178,7 @@ export class Transport {
 
   /** Returns whether the socket took a byte. */
   #writeBytes(frame: Buffer, offset: number): boolean {
-    const result = this.isWriteClosed ? "closed" : this.#socket.writeBytes(frame, offset);
+    const result = this.isWriteClosed || this.#socket === undefined ? "closed" : this.#socket.writeBytes(frame, offset);
     if (result === "closed") {
       this.isWriteClosed = true;
       return false;
@@ -189,7 +191,7 @@ export class Transport {
     this.#partialOffset = offset + result;
     if (this.#partialOffset === frame.length) {
       this.#partialFrame = undefined;
-      this.session.sentBytes += getCostBytes(frame);
+      this.session.handleWrittenFrame(frame);
     } else {
       this.#partialFrame = frame;
       this.#lastProgressTime = performance.now();

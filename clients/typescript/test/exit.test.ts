@@ -50,3 +50,11 @@ for (const [kind, connectStatement] of Object.entries(CONNECT_STATEMENTS)) {
     assert.equal(stderr, "");
   });
 }
+
+test("resuming: an exit fails if a send waits for a connection", async (context) => {
+  const statements = "new ordercast.ReconnectingConnection({ resume: true }).send('g', '')";
+  const source = `import * as ordercast from "${LIBRARY_URL}"; ${statements}; process.exit(0);`;
+  const env = { ORDERCAST_SOCKET: new MockDaemon(context).socketPath };
+  const result = promisify(execFile)(process.execPath, ["--input-type=module", "--eval", source], { env });
+  await assert.rejects(result, { code: 1, stderr: /unconfirmed send: .* reconnecting/ });
+});

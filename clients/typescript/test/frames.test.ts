@@ -1,17 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeHello, encodeMembershipChange, encodeSend } from "../src/frames.js";
+import { encodeChange, encodeHello, encodeSend } from "../src/frames.js";
 import { connect } from "../src/index.js";
 
 test("requests match the protocol's example", () => {
-  assert.equal(encodeHello({ name: "c1" }, false).toString("hex"), "12000000010100000000010000000002633165000000");
-  assert.equal(encodeMembershipChange("join", "g").toString("hex"), "020000000467");
+  assert.equal(encodeHello({ name: "c1" }, false).toString("hex"), "120000000101000000000100000000026331e5000000");
+  assert.equal(encodeChange("join", "g").toString("hex"), "020000000467");
   assert.equal(encodeSend(["g"], "hi").toString("hex"), "0700000003000101676869");
 });
 
 test("a name with an unpaired surrogate is not replaced with another name", () => {
   assert.throws(() => encodeSend(["g\ud800"], ""), /unpaired surrogate/);
-  assert.equal(encodeMembershipChange("join", "\u{1f69a}").length, 9);
+  assert.equal(encodeChange("join", "\u{1f69a}").length, 9);
 });
 
 test("arguments of other types are errors", () => {

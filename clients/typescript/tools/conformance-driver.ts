@@ -3,12 +3,23 @@
 import { createInterface } from "node:readline";
 import * as ordercast from "../src/index.js";
 
+interface PrefixFields {
+  prefix: string;
+  shard_index: number;
+  shard_count: number;
+}
+
 interface Command {
   command: string;
   socket_path: string;
   name: string;
   receive_own_messages: boolean;
   receive_limit_bytes?: number;
+  resume?: boolean;
+  start: string;
+  targets: (string | PrefixFields)[];
+  prefix: PrefixFields;
+  count: number;
   group: string;
   groups: string[];
   payload: string;
@@ -29,6 +40,7 @@ const ERROR_NAMES: [new (...parameters: never[]) => Error, string][] = [
   [ordercast.DaemonSilentError, "daemon_silent"],
   [ordercast.ClosingError, "closing"],
   [ordercast.NotConnectedError, "not_connected"],
+  [ordercast.OutcomeUnknownError, "outcome_unknown"],
   [ordercast.ConnectError, "connect"],
   [ordercast.TimeoutError, "timeout"],
   [RangeError, "invalid_argument"],
@@ -48,6 +60,8 @@ function formatJson(value: unknown): string {
 
 function getFields(value: object): object {
   if (value instanceof ordercast.Member) return { ...value, directAddress: value.directAddress };
+  if (value instanceof ordercast.Prefix)
+    return { prefix: value.text, shardIndex: value.shardIndex, shardCount: value.shardCount };
   if (value instanceof ordercast.View) return { ...value, cursor: value.cursor };
   if (value instanceof ordercast.Message) {
     const { generation: _, ...fields } = value;
@@ -55,7 +69,12 @@ function getFields(value: object): object {
   }
   if (!(value instanceof Error)) return value;
   const error = ERROR_NAMES.find(([errorClass]) => value instanceof errorClass)?.[1] ?? "other";
-  return { error, reason: "reason" in value ? value.reason : null, message: value.message };
+  const { reason, unknownSends } = value as { reason?: string; unknownSends?: number[] };
+  return { error, reason: reason ?? unknownSends, message: value.message };
+}
+
+function createPrefix({ prefix, shard_index, shard_count }: PrefixFields): ordercast.Prefix {
+  return new ordercast.Prefix(prefix, shard_index, shard_count);
 }
 
 async function timeExchange({ group, payload_bytes, batch_size, batch_count }: Command): Promise<number> {
@@ -76,6 +95,7 @@ async function runCommand(command: Command): Promise<unknown> {
     name,
     receiveOwnMessages: command.receive_own_messages,
     receiveLimitBytes: command.receive_limit_bytes,
+    resume: command.resume,
   };
   const candidate = connection as ordercast.ReconnectingConnection;
   switch (command.command) {
@@ -93,6 +113,22 @@ async function runCommand(command: Command): Promise<unknown> {
     case "join":
     case "leave":
       return connection[command.command](group);
+    case "subscribe": {
+      const targets = command.targets.map((target) => (typeof target === "string" ? target : createPrefix(target)));
+      return connection.subscribe(targets, { after: command.start === "now" ? undefined : command.start });
+    }
+    case "unsubscribe":
+      return connection.unsubscribe(createPrefix(command.prefix));
+    case "get_last_cursor":
+      return connection.getLastCursor();
+    case "send_messages": {
+      const payload = Buffer.alloc(command.payload_bytes, "x");
+      for (let index = 0; index < command.count; index++) await connection.send(group, payload);
+      return null;
+    }
+    case "receive_messages":
+      for (let { count } = command; count > 0;) if ((await connection.receive()).type === "message") count--;
+      return null;
     case "flush":
     case "receive":
     case "close":
