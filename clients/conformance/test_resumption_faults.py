@@ -1,10 +1,13 @@
-"""Random calls of a resuming client, while its daemon restarts at random times."""
+"""A resuming client whose daemon fails repeatedly, also during its recovery."""
 
 import random
+import socket
+import struct
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import count
 
 import ordercast
@@ -14,6 +17,8 @@ from support import TIMEOUT, ClientError
 
 pytestmark = pytest.mark.requires("resumption")
 
+SEND, FLUSH, PREDECESSOR, OUTCOME, WELCOME, CREDIT = 0x03, 0x06, 0x09, 0x1B, 0x20, 0x23
+GENERATION = 7
 RESTART_COUNT = 8
 PREFIX = {"prefix": "truck/", "shard_index": 0, "shard_count": 1}
 
@@ -124,3 +129,62 @@ def test_random_calls_through_restarts_lose_and_repeat_nothing(start_cluster, co
     assert [label for _, label in ordered_messages[:-1] if not label.startswith(b"other")] == caller.accepted_labels
     expected_messages = {*list_due_messages(ordered_messages), *caller.messages}
     assert caller.messages == [message for message in ordered_messages if message in expected_messages]
+
+
+class MockConnection:
+    """The daemon's side of one connection."""
+
+    def __init__(self, stream, reader):
+        self.stream, self.reader = stream, reader
+
+    def read_frame(self):
+        """Returns the type and the body of the next frame that is not a FLUSH."""
+        while (frame := self.reader.read(int.from_bytes(self.reader.read(4), "little")))[0] == FLUSH:
+            pass
+        return frame
+
+    def write_frame(self, layout, *fields):
+        self.stream.sendall(struct.pack(f"<I{layout}", struct.calcsize(f"<{layout}"), *fields))
+
+    def expect_sends(self, payloads):
+        assert [self.read_frame() for _ in payloads] == [bytes([SEND, 0, 1, 1]) + b"g" + each for each in payloads]
+
+    def expect_predecessor(self, connection_id):
+        assert self.read_frame() == struct.pack("<BQQ", PREDECESSOR, GENERATION, connection_id)
+
+
+@contextmanager
+def accept_connection(listener, connection_id, send_window_bytes=1 << 20):
+    with listener.accept()[0] as stream, stream.makefile("rb") as reader:
+        stream.settimeout(TIMEOUT)
+        connection = MockConnection(stream, reader)
+        fields = (connection_id, send_window_bytes, 1 << 20, 60_000, b"c@d", connection.read_frame()[-4:], GENERATION)
+        connection.write_frame("BQIII4p4sQ", WELCOME, *fields)
+        yield connection
+
+
+@pytest.mark.requires("socket")
+def test_crashes_before_the_outcome_and_between_resends_keep_the_unordered_sends(connect_client):
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/d.sock", family=socket.AF_UNIX) as listener,
+        ThreadPoolExecutor() as pool,
+    ):
+        listener.settimeout(TIMEOUT)
+        client = connect_client(listener.getsockname(), command="open", resume=True)
+        payloads = [b"0", b"1", b"2", b"3"]
+        calls = pool.submit(lambda: ([client.send(["g"], payload) for payload in payloads], client.flush()))
+        with accept_connection(listener, 1) as connection:
+            connection.expect_sends(payloads)
+        with accept_connection(listener, 2) as connection:
+            connection.expect_predecessor(1)
+        with accept_connection(listener, 3, send_window_bytes=1) as connection:
+            connection.expect_predecessor(1)
+            connection.write_frame("BQQ", OUTCOME, 1, 0)
+            connection.expect_sends([b"1"])
+        with accept_connection(listener, 4) as connection:
+            connection.expect_predecessor(3)
+            connection.write_frame("BQQ", OUTCOME, 0, 0)
+            connection.expect_sends(payloads[1:])
+            connection.write_frame("BQ?", CREDIT, 3 * (128 + 5), False)
+            assert calls.result() == ([0, 1, 2, 3], None)
