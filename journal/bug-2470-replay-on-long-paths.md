@@ -15,7 +15,6 @@
 
 **Failed first version.** Each source's own round trip decided. One that includes a repeated request is far too long, and `replay_tolerates_loss_and_reordering` timed out. The median of the round now decides.
 
-**What remains.** That test has little margin with either version. At 10% loss, its replay took over its limit of 20 s with 3 of 12 seeds before the fix, and 4 of 12 after it. The medians are 11 s.
-The likely cause is that timeouts shrink the window to one datagram.
+That test had little margin with either version: its replay took over 20 s with 3 of 12 seeds before the fix, and 4 of 12 after it. [Bug 2471](bug-2471-history-reads-under-loss.md) was the cause.
 
 **Test.** `slow_links::replay_on_a_long_path_has_several_pages_in_flight` fails without the fix, and detects the mutation `serial-replay-reads`.

@@ -13,11 +13,16 @@ use crate::format::messages::history::{
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
-/// A read fails after this many consecutive timeouts, each twice as long as the last.
-const MAX_TIMEOUT_COUNT: u32 = 3;
+/// A read fails after more consecutive timeouts than this. That discards its whole round, so random loss must not cause it.
+const MAX_TIMEOUT_COUNT: u32 = 5;
+/// After this many, each timeout is twice as long as the last.
+const SHORT_TIMEOUT_COUNT: u32 = 2;
+const MIN_REORDERING_WAIT: Duration = Duration::from_millis(4);
 
 struct PendingRequest {
     sent_at: Time,
+    /// When the missing parts count as lost, once the last one has arrived.
+    loss_at: Time,
     max_bytes: usize,
     /// The parts of the reply. A missing one is empty.
     parts: Vec<Vec<u8>>,
@@ -74,7 +79,11 @@ impl Read {
     }
 
     fn add_part(&mut self, context: &mut Context, window: &mut Window, part: ReplyPart) -> Result<(), Malformed> {
-        let parts = &mut self.pending.as_mut().ok_or(Malformed)?.parts;
+        let PendingRequest { sent_at, loss_at, parts, .. } = self.pending.as_mut().ok_or(Malformed)?;
+        // A reply is one batch, so only reordering delays a part beyond the last. Repeated losses get the full backoff.
+        if part.index.checked_add(1) == Some(part.count) && self.timeout_count < SHORT_TIMEOUT_COUNT {
+            *loss_at = (*loss_at).min(context.now + (context.now - *sent_at).max(MIN_REORDERING_WAIT));
+        }
         parts.resize(part.count.into(), Vec::new());
         *parts.get_mut(usize::from(part.index)).ok_or(Malformed)? = part.bytes;
         let Some(request) = self.pending.take_if(|request| !request.parts.iter().any(Vec::is_empty)) else {
@@ -101,8 +110,12 @@ impl Read {
     fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
         let timeout =
             context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + 3 * self.round_trip + 2 * self.end.queue_delay;
-        let timeout = timeout * (1 << self.timeout_count);
-        if self.pending.take_if(|request| context.check_deadline(request.sent_at + timeout)).is_some() {
+        let timeout = timeout * (1 << self.timeout_count.saturating_sub(SHORT_TIMEOUT_COUNT));
+        if self
+            .pending
+            .take_if(|request| context.check_deadline(request.loss_at.min(request.sent_at + timeout)))
+            .is_some()
+        {
             self.timeout_count += 1;
             self.has_failed |= self.timeout_count > MAX_TIMEOUT_COUNT;
             window.record_timeout();
@@ -111,7 +124,8 @@ impl Read {
 
     fn send_request(&mut self, context: &mut Context, outbox: &mut Outbox, selection: &Selection, max_bytes: usize) {
         self.id.request_count += 1;
-        self.pending = Some(PendingRequest { sent_at: context.now, max_bytes, parts: Vec::new() });
+        self.pending =
+            Some(PendingRequest { sent_at: context.now, loss_at: Time::NEVER, max_bytes, parts: Vec::new() });
         let request = ReadRequest {
             id: self.id,
             shard: self.shard,
@@ -136,7 +150,7 @@ pub(super) fn poll_reads(
     let mut pending_bytes: usize = reads.iter().flat_map(|read| &read.pending).map(|request| request.max_bytes).sum();
     for read in reads.iter_mut().filter(|read| read.pending.is_none() && !read.is_complete() && !read.has_failed) {
         // A path that loses datagrams is more likely to pass a small page.
-        let page_bytes = window.get_page_bytes() >> read.timeout_count;
+        let page_bytes = window.get_page_bytes() >> read.timeout_count.min(3);
         if pending_bytes + page_bytes > window.byte_count || !window.budget.check_availability(context) {
             break;
         }

@@ -757,3 +757,24 @@ fn replay_on_a_long_path_has_several_pages_in_flight() {
     assert!(duration < 1500 * MILLISECOND, "the replay took {duration:?}");
     simulation.finish_run();
 }
+
+/// Bug 2471. About half of the full pages lack a part. With a timeout for each, the stop takes 2 to 3.5 s.
+#[test]
+fn handover_of_the_history_repeats_an_incomplete_page_before_its_timeout() {
+    for seed in 0..3 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(12, 3) };
+        parameters.tuning.replica_count = Some(12);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(2 * SECOND);
+        let workload = WorkloadParameters::new(24);
+        simulation.start_workload(WorkloadParameters { min_payload_bytes: 1000, max_payload_bytes: 3000, ..workload });
+        simulation.run_for(SECOND);
+        simulation.get_workload_mut().mean_interval *= 100;
+        let loss = LinkRule::impair_all(Filter::Kind("History"), Impairment::Loss(0.03));
+        simulation.cluster.inject_fault(Fault::Noise(vec![loss]));
+        let follower = simulation.cluster.list_hosts_with_role(Role::Replica)[0];
+        simulation.cluster.inject_fault(Fault::Stop(vec![follower]));
+        simulation.wait_until("the follower has exited", 2 * SECOND, |cluster| cluster.get_node(follower).is_none());
+        simulation.finish_run();
+    }
+}
