@@ -12,6 +12,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Direct acknowledgements](direct-acknowledgements.md)
 - [Any token holder orders the records that it knows of](record-forwarding.md)
 - [Shorter paths to the log, for records and for acknowledgements](shortcuts.md)
+- [The waits in the ordering and in the safe round](safe-round.md)
 - [The smallest ring](ring-redundancy.md)
 - [Replacing a ring member](member-replacement.md)
 - [Safe payloads and wide groups: direct, relayed or multicast](safe-payloads.md)

@@ -161,18 +161,37 @@ impl Follower {
         if is_serving {
             self.upstream.feed_followers(context, &self.ring, &self.status.conditions, self.status.visit_count);
         }
+        if self.upstream.replicated.applied_seq < self.ring.get_deliverable_seq() {
+            self.send_before_applying(context);
+        }
         self.upstream.apply_entries(context, &self.ring);
         self.upstream.poll_intake(context, &self.status.conditions);
         if self.is_source_current() {
             self.write_messages(context);
         }
         self.source.channel.poll_batches(context, context.get_batch_interval(FEED_BATCH_COST));
+        self.upstream.exchange.send_urgent_messages(context);
         if is_serving {
             self.upstream.serve_daemons(context, &self.status.conditions);
         }
         self.upstream.exchange.send_messages(context);
         self.ring.trim_log(self.upstream.replicated.applied_seq, true);
         Ok(None)
+    }
+
+    /// Sends the backups, their answers and the released records. They do not depend on the new entries, whose items take
+    /// most of a poll. See `journal/safe-round.md`.
+    fn send_before_applying(&mut self, context: &mut Context) {
+        let Upstream { replicated, exchange, streams, .. } = &mut self.upstream;
+        exchange.receive_messages(context, Some(&replicated.sequencer));
+        streams.update_positions(context, &replicated.sequencer, &replicated.store, exchange);
+        self.upstream.poll_intake(context, &self.status.conditions);
+        // A report without records waits for the new `applied_seq`.
+        if self.upstream.exchange.intake.released.get_size() > 0 && self.is_source_current() {
+            self.write_messages(context);
+        }
+        self.upstream.exchange.send_urgent_messages(context);
+        context.output.flush_datagrams();
     }
 
     fn receive_messages(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {

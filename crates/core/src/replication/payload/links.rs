@@ -342,14 +342,18 @@ impl Links {
         }
     }
 
-    /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
-    pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
-        context.counters.payload_push_count += std::mem::take(&mut self.push_count);
-        // These leave first, because each batch delays the later ones in the kernel.
+    /// These precede the other batches of a poll, because each batch delays the later ones in the kernel.
+    pub fn send_urgent_messages(&mut self, context: &mut Context) {
         for Link { channel, is_urgent, .. } in self.links.iter_mut().filter(|link| link.is_urgent) {
             channel.send_data(context);
             *is_urgent = channel.sender.sent_offset < channel.sender.get_end_offset();
         }
+    }
+
+    /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
+    pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
+        context.counters.payload_push_count += std::mem::take(&mut self.push_count);
+        self.send_urgent_messages(context);
         self.links.iter_mut().for_each(|link| link.channel.poll_batches(context, push_interval));
     }
 }

@@ -316,6 +316,10 @@ impl PayloadExchange {
         self.replacement.build_report(sequencer.get_daemon(slot), round, &self.fetcher, expects_descriptors)
     }
 
+    pub fn send_urgent_messages(&mut self, context: &mut Context) {
+        self.links.send_urgent_messages(context);
+    }
+
     pub fn send_messages(&mut self, context: &mut Context) {
         self.links.send_messages(context, self.intake.get_push_interval(context));
     }
