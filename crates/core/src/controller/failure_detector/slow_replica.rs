@@ -20,8 +20,8 @@ const TOLERATED_SCORE: u32 = 100;
 const TOLERATED_LOSS_PERMILLE: u32 = 30;
 /// A replica is slow above this multiple of the median, plus [`TOLERATED_SCORE`]. It recovers below half of that.
 const MEDIAN_FACTOR: u32 = 2;
-/// On hosts that all have a queue, a burst of work raises a healthy follower's score by this many medians for up to 1 s.
-const BURST_MEDIAN_FACTOR: u32 = 4;
+/// A member of a ring with headroom may have this many medians more.
+const LENIENT_MEDIAN_FACTOR: u32 = 4;
 
 /// A replica that sends more than this percentage of its role's median may have a longer queue. Its load would move with
 /// the role, as for a large message, a busy origin or a leaf that catches up.
@@ -166,7 +166,7 @@ impl SlowReplicaDetector {
             // On hosts that all have a queue, a member's successor is rarely better for long, unless the member limits the rate.
             let is_lenient = !is_follower && has_headroom && !sequencer.replicas.followers.is_empty();
             let threshold =
-                (MEDIAN_FACTOR + BURST_MEDIAN_FACTOR * u32::from(is_lenient)) * median_score + TOLERATED_SCORE;
+                (MEDIAN_FACTOR + LENIENT_MEDIAN_FACTOR * u32::from(is_lenient)) * median_score + TOLERATED_SCORE;
             let reports = self.reports.iter().filter(|(slot, _)| has_role(slot));
             let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
             for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
@@ -183,11 +183,10 @@ impl SlowReplicaDetector {
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 let marginal_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION);
                 let is_marginal = score < 2 * threshold;
-                let may_be_burst = is_follower && score < 2 * threshold + BURST_MEDIAN_FACTOR * median_score;
                 report.excess_lateness = score.saturating_sub(threshold);
                 report.late_since = report.late_since.or(Some(context.now)).filter(|_| score > threshold);
-                let needs_relief = !(is_marginal || may_be_burst)
-                    || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
+                let needs_relief =
+                    !is_marginal || report.late_since.is_some_and(|since| context.now - since >= marginal_duration / 2);
                 report.relief_since = report.relief_since.or(Some(context.now)).filter(|_| needs_relief);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
