@@ -11,6 +11,15 @@ use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 const LATE_LINK_FACTOR: u32 = 4;
+/// The worst of hundreds of healthy daemons has this many times the mean jitter.
+const JITTER_FACTOR: u32 = 12;
+
+/// Returns how much later a healthy leaf or follower can be, if the mean peak delay of the other daemons is `cluster_delay`.
+/// Safe messages wait about as long for some other daemon, so its suspension would gain little.
+pub(crate) fn compute_jitter_margin(context: &Context, round_trip: Duration, cluster_delay: Duration) -> Duration {
+    let usual_delay = round_trip + context.get_duration(Timeouts::USUAL_PEAK_DELAY);
+    (JITTER_FACTOR * cluster_delay.saturating_sub(usual_delay)).min(context.get_duration(Timeouts::MAX_JITTER_MARGIN))
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RingConditions {

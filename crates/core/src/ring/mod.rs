@@ -30,7 +30,7 @@ use crate::transport::context::Context;
 use crate::transport::recent_rounds::RecentRounds;
 use acknowledgements::Acknowledgements;
 pub(crate) use circulation::Circulation;
-pub(crate) use conditions::RingConditions;
+pub(crate) use conditions::{RingConditions, compute_jitter_margin};
 pub(crate) use forwarding::Forwarding;
 use log::{Fragment, Log};
 use multicast::MulticastCheck;

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use super::lag_tracker::LagTracker;
 use super::leaf_verdict::{
-    Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_jitter_margin,
-    compute_late_threshold,
+    Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_late_threshold,
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
@@ -20,7 +19,7 @@ use crate::format::record::ControlRecord;
 use crate::format::timeouts::Timeouts;
 use crate::replication::payload::PayloadStore;
 use crate::replication::stream::{DaemonStream, ItemStore, Streams};
-use crate::ring::RingConditions;
+use crate::ring::{RingConditions, compute_jitter_margin};
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -37,6 +36,8 @@ pub(crate) struct LeafFailureDetector {
     many_lagging_until: Time,
     /// Likewise this upstream's own lateness. A lossy link passes a few rounds of pings by chance.
     link_late_until: Time,
+    /// The sum of all daemons' peak delays, and their count. A new epoch has none at first, so it keeps the previous ones.
+    cluster_total: (Duration, u32),
 }
 
 impl LeafFailureDetector {
@@ -50,6 +51,7 @@ impl LeafFailureDetector {
             link_busy_until: now,
             many_lagging_until: now,
             link_late_until: now,
+            cluster_total: Default::default(),
         }
     }
 
@@ -164,7 +166,12 @@ impl LeafFailureDetector {
         }
         let (is_link_busy, is_cause_shared) =
             (self.is_link_busy(context), now < self.many_lagging_until.max(self.link_late_until));
-        let cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
+        if conditions.load.is_some() {
+            self.cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
+        }
+        // The few samples of a new stream include the jitter.
+        let round_trips = leaves().map(|stream| &stream.channel.sender.round_trip).filter(|each| each.has_sample());
+        let round_trip = round_trips.map(|each| each.get_min()).min().unwrap_or_default();
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             let slot = stream.attachment.slot;
@@ -173,10 +180,10 @@ impl LeafFailureDetector {
             // The cluster, this upstream's other leaves and its own path each show a cause that is not this daemon.
             let own_count = u32::from(is_active_leaf(stream));
             let own_delay = stream.get_peak_delay(now) * own_count;
-            let [cluster_delay, leaf_delay] = [cluster_total, leaf_total]
+            let [cluster_delay, leaf_delay] = [self.cluster_total, leaf_total]
                 .map(|(total, count)| total.saturating_sub(own_delay) / count.saturating_sub(own_count).max(1));
             let other_delay = conditions.own_path_delay.max(cluster_delay).max(leaf_delay);
-            let jitter_margin = compute_jitter_margin(context, stream, cluster_delay);
+            let jitter_margin = compute_jitter_margin(context, round_trip, cluster_delay);
             let congestion = Congestion { is_link_busy, is_cause_shared, jitter_margin };
             let late_threshold = compute_late_threshold(context, sequencer, stream, other_delay) + jitter_margin;
             if let Some(record) = plan_move(context, sequencer, stream) {

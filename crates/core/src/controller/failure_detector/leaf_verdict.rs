@@ -20,9 +20,6 @@ pub(super) const MAX_LAG_LIMIT_COUNT: u32 = 8;
 /// The backoff of a late leaf keeps doubling up to this failure. Each of its returns costs safe messages a late period.
 const MAX_LATE_FAILURE_COUNT: u32 = 8;
 
-/// The worst of hundreds of healthy leaves has this many times the mean jitter.
-const JITTER_FACTOR: u32 = 12;
-
 pub(super) enum LeafVerdict {
     Unchanged,
     Imminent(ChangeKind),
@@ -36,19 +33,12 @@ pub(super) struct Congestion {
     pub is_link_busy: bool,
     /// Whether many daemons have lagged, or this upstream is late itself.
     pub is_cause_shared: bool,
-    /// See [`compute_jitter_margin`].
+    /// See [`compute_jitter_margin`](crate::ring::compute_jitter_margin).
     pub jitter_margin: Duration,
 }
 
 fn has_lost_data(context: &Context, stream: &DaemonStream) -> bool {
     stream.channel.sender.lost_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::MAX_LATE_GAP))
-}
-
-/// Returns how much later a healthy leaf can be, if the mean peak delay of the active daemons is `cluster_delay`. Safe messages
-/// wait about as long for some other leaf, so its suspension would gain little.
-pub(super) fn compute_jitter_margin(context: &Context, stream: &DaemonStream, cluster_delay: Duration) -> Duration {
-    let usual_delay = stream.channel.sender.round_trip.get_min() + context.get_duration(Timeouts::USUAL_PEAK_DELAY);
-    (JITTER_FACTOR * cluster_delay.saturating_sub(usual_delay)).min(context.get_duration(Timeouts::MAX_JITTER_MARGIN))
 }
 
 /// Returns the acknowledgement delay above which a daemon is late. `other_delay` is the mean peak delay of the others.
@@ -110,7 +100,7 @@ pub(super) fn assess_active_leaf(
     // The late period excuses a brief stall. Behind a full link, the backlog of safe messages only grows meanwhile.
     let period_divisor = match () {
         _ if stream.channel.is_transferring_slowly(context) => 3,
-        _ if is_recurring => 2,
+        _ if is_recurring && has_gap => 2,
         _ => 1,
     };
     let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / period_divisor

@@ -17,7 +17,7 @@ use crate::format::messages::load::Load;
 use crate::format::record::StateChange;
 use crate::format::status::{DemotionReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
-use crate::ring::{Ring, RingConditions};
+use crate::ring::{Ring, RingConditions, compute_jitter_margin};
 use crate::sequencer::{Feed, Sequencer};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
@@ -34,6 +34,7 @@ pub(super) struct FollowerFeed {
     opened_at: Time,
     peak_delay: PeakDelay,
     silence_history: SilenceHistory,
+    jitter_margin: Duration,
     /// The last entry that the follower has or is being sent. `None` until it has stated that.
     sent_seq: Option<u64>,
     /// Whether the next entry has left this replica's log.
@@ -66,6 +67,7 @@ impl FollowerFeed {
             opened_at: now,
             peak_delay: PeakDelay::default(),
             silence_history: SilenceHistory::default(),
+            jitter_margin: Duration::ZERO,
             sent_seq: None,
             is_entry_missing: false,
             sent_epoch: 0,
@@ -215,15 +217,19 @@ impl FollowerFeed {
         let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
         let limit = limit.max(self.silence_history.get_min_limit(context));
         let max_lag = (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::MAX_FOLLOWER_LAG));
-        // The daemons behind this feed count as lagging too, and do not excuse it.
-        let are_many_lagging = conditions.load.is_some_and(|mut load| {
-            load.delays.remove_daemons(&self.measure_load(context, conditions).delays);
-            load.are_many_lagging()
-        });
         // The load omits the followers whose reports are late, and a new epoch has none at first.
-        if are_many_lagging {
-            self.many_lagging_until = context.now + context.get_duration(Timeouts::CLUSTER_LAG_LIFETIME);
+        if let Some(mut load) = conditions.load {
+            // The daemons behind this feed are late too, and do not excuse it.
+            let own_load = self.measure_load(context, conditions);
+            load.delays.remove_daemons(&own_load.delays);
+            if load.are_many_lagging() {
+                self.many_lagging_until = context.now + context.get_duration(Timeouts::CLUSTER_LAG_LIFETIME);
+            }
+            load.total_peak_delay_us = load.total_peak_delay_us.saturating_sub(own_load.total_peak_delay_us);
+            let round_trip = self.channel.sender.round_trip.get_min();
+            self.jitter_margin = compute_jitter_margin(context, round_trip, load.get_mean_peak_delay());
         }
+        let silence_limit = limit.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + self.jitter_margin);
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
         // A report answers a status, which a stalled feed does not deliver.
@@ -231,7 +237,7 @@ impl FollowerFeed {
         let is_stalled = self.reported_at.is_some()
             && self.offset_checkpoint.is_some_and(|(_, since)| context.measure_detector_time(since) > limit);
         let change = match () {
-            _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
+            _ if silence > silence_limit => StateChange::Suspend(SuspensionReason::Silent),
             _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
                 StateChange::Demote(DemotionReason::Unresponsive)
             }
@@ -245,7 +251,7 @@ impl FollowerFeed {
                 StateChange::Demote(DemotionReason::Lagging)
             }
             _ => {
-                requests.is_imminent[ChangeKind::Suspend as usize] |= silence > limit * 2 / 3;
+                requests.is_imminent[ChangeKind::Suspend as usize] |= silence > silence_limit * 2 / 3;
                 return requests;
             }
         };
