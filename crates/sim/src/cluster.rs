@@ -54,6 +54,8 @@ pub struct Cluster {
     pub client_backlog_hosts: Vec<HostIndex>,
     /// By host, the `CpuSample::reference_time`. While it is empty, no daemon has a sample, and all have equal scores.
     pub reference_times: Vec<Duration>,
+    /// The hosts whose samples have the steal time of one core. It delays nothing.
+    pub steal_time_hosts: Vec<HostIndex>,
     pub(crate) now: Time,
     pub(crate) hosts: Vec<HostState>,
     pub(crate) transport: Transport,
@@ -84,6 +86,7 @@ impl Cluster {
             events: Vec::new(),
             client_backlog_hosts: Vec::new(),
             reference_times: Vec::new(),
+            steal_time_hosts: Vec::new(),
             copy_backlogs: vec![CopyBacklog::Low; parameters.host_count],
             now: Time(0),
             hosts: (0..parameters.host_count).map(build_host).collect(),

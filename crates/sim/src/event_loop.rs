@@ -106,7 +106,9 @@ impl Cluster {
             true => Some(draw_reference_time(self.parameters.seed, host, now)),
             false => self.reference_times.get(host).copied(),
         };
-        reference_time.inspect(|&reference_time| process.poll_cpu_sample(now, reference_time));
+        reference_time.inspect(|&reference_time| {
+            process.poll_cpu_sample(now, reference_time, self.steal_time_hosts.contains(&host))
+        });
         let local_time = process.get_local_time(now);
         let read_budget = if std::mem::take(&mut process.skips_next_read) { 0 } else { self.parameters.read_budget };
         let mut read_count = 0;

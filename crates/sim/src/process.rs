@@ -34,6 +34,7 @@ pub(crate) struct Process {
     /// On the simulator's clock.
     pub deferral: InputDeferral,
     cpu_sample_at: Time,
+    cpu_sample: CpuSample,
 }
 
 impl Process {
@@ -55,6 +56,7 @@ impl Process {
             is_restored: false,
             deferral: InputDeferral::default(),
             cpu_sample_at: now,
+            cpu_sample: CpuSample::default(),
         }
     }
 
@@ -62,10 +64,12 @@ impl Process {
         Time(now.0.wrapping_add(self.clock_offset))
     }
 
-    pub fn poll_cpu_sample(&mut self, now: Time, reference_time: Duration) {
+    pub fn poll_cpu_sample(&mut self, now: Time, reference_time: Duration, has_steal_time: bool) {
         if now >= self.cpu_sample_at {
             self.cpu_sample_at = now + CPU_SAMPLE_INTERVAL;
-            self.node.record_cpu_sample(self.get_local_time(now), CpuSample { reference_time, ..CpuSample::default() });
+            self.cpu_sample.reference_time = reference_time;
+            self.cpu_sample.steal_time += CPU_SAMPLE_INTERVAL * u32::from(has_steal_time);
+            self.node.record_cpu_sample(self.get_local_time(now), self.cpu_sample);
         }
     }
 

@@ -131,6 +131,35 @@ fn member_and_followers_with_half_the_speed_lose_their_roles_under_load() {
     assert_eq!(list_demoted_hosts(&outcome), BTreeSet::from_iter(slow_hosts[1..].to_vec()));
 }
 
+/// Bug 2367.
+#[test]
+fn steal_time_under_load_moves_a_follower_but_no_member() {
+    let simulation = start_cluster(build_parameters(HOST_COUNT), |_| true);
+    let mut loaded = LoadedCluster::load_simulation(simulation, build_workload(100));
+    let cluster = &mut loaded.simulation.cluster;
+    let follower = cluster.list_hosts_with_role(Role::Replica)[0];
+    cluster.steal_time_hosts = vec![loaded.ring[1], follower];
+    loaded.simulation.run_for(10 * SECOND);
+    let outcome = loaded.finish_run();
+    outcome.assert_max_reformations(0);
+    assert_eq!(list_demoted_hosts(&outcome), BTreeSet::from([follower]));
+}
+
+/// Bug 2367.
+#[test]
+fn short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter() {
+    let mut parameters = build_parameters(HOST_COUNT);
+    parameters.network.jitter = 12 * MILLISECOND;
+    let mut loaded = LoadedCluster::load_simulation(start_cluster(parameters, |_| true), build_workload(1000));
+    loaded.simulation.run_for(SECOND);
+    let cluster = &mut loaded.simulation.cluster;
+    let fault = cluster.inject_fault(Fault::Pause(cluster.list_hosts_with_role(Role::Replica)[..1].to_vec()));
+    loaded.simulation.run_for(170 * MILLISECOND);
+    loaded.simulation.cluster.heal_fault(fault);
+    loaded.simulation.run_for(SECOND);
+    loaded.finish_run().assert_only_affected(&[]);
+}
+
 /// Another third of the hosts is 1.6 times as fast as the others in each period.
 #[test]
 fn exchanges_subside_if_the_speeds_keep_changing() {

@@ -50,10 +50,19 @@ impl RequiredGain {
         self.extra_gain *= (-elapsed.div_duration_f64(EXTRA_GAIN_LIFETIME)).exp();
     }
 
+    fn is_exceeded_by(&self, [replica_score, successor_score]: [u32; 2]) -> bool {
+        let min_gain = self.min_gains[usize::from(self.has_clients)] + self.extra_gain;
+        f64::from(replica_score) > min_gain * f64::from(successor_score)
+    }
+
     fn is_reached(&self, scores: &Scores, replica: Slot, successor: Slot) -> bool {
-        let [replica_score, successor_score] = [replica, successor].map(|slot| f64::from(scores.get_score(slot)));
-        scores.has_report(successor)
-            && replica_score > (self.min_gains[usize::from(self.has_clients)] + self.extra_gain) * successor_score
+        scores.has_report(successor) && self.is_exceeded_by([replica, successor].map(|slot| scores.get_score(slot)))
+    }
+
+    /// A reformation with clients needs a gain that lasts.
+    fn is_reached_for_ring(&self, scores: &Scores, member: Slot, successor: Slot) -> bool {
+        self.is_reached(scores, member, successor)
+            && (!self.has_clients || self.is_exceeded_by([member, successor].map(|slot| scores.get_stable_score(slot))))
     }
 
     fn record_exchange(&mut self, role_count: usize) {
@@ -136,7 +145,7 @@ impl Exchanges {
             let is_successor = |&slot: &Slot| {
                 sequencer.replicas.followers.contains(slot)
                     && sequencer.can_join_ring(slot, false)
-                    && self.member_gain.is_reached(scores, members[index], slot)
+                    && self.member_gain.is_reached_for_ring(scores, members[index], slot)
                     && members.iter().all(|&member| get_host(sequencer, member) != get_host(sequencer, slot))
                     && preserves_spread(sequencer, &members, index, slot)
             };

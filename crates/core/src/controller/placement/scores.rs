@@ -51,6 +51,8 @@ struct Entry {
     /// When it was last found weak.
     weak_at: Option<Time>,
     score: Option<u32>,
+    /// The score without the waits for the hypervisor and for a core.
+    stable_score: Option<u32>,
 }
 
 /// Outlasts the epochs of one leader.
@@ -78,6 +80,11 @@ impl Scores {
     /// A daemon without a report has the median score.
     pub fn get_score(&self, slot: Slot) -> u32 {
         self.entries.get(&slot).and_then(|entry| entry.score).unwrap_or(MEDIAN_SCORE as u32)
+    }
+
+    /// Under load, the waits that this score omits move to other hosts within seconds.
+    pub fn get_stable_score(&self, slot: Slot) -> u32 {
+        self.entries.get(&slot).and_then(|entry| entry.stable_score).unwrap_or(MEDIAN_SCORE as u32)
     }
 
     pub fn has_report(&self, slot: Slot) -> bool {
@@ -146,13 +153,15 @@ impl Scores {
             ((f64::from(metrics.reference_ns) * (1.0 + wait_permille / 1000.0)) as u32).max(1)
         };
         let median_slowness = f64::from(compute_median(reports.values().map(compute_slowness)));
+        let median_time = f64::from(compute_median(reports.values().map(|(_, metrics)| metrics.reference_ns)).max(1));
         for (&slot, entry) in &mut self.entries {
-            let cpu_ratio = reports.get(&get_host(slot)).map_or(1.0, |report @ &(is_replica, metrics)| {
+            let cpu_ratios = reports.get(&get_host(slot)).map_or([1.0; 2], |report @ &(is_replica, metrics)| {
                 let stall_us = metrics.stall_us.saturating_sub(usual_stalls[usize::from(is_replica)]);
-                f64::from(compute_slowness(report)) / median_slowness
-                    + f64::from(stall_us) / f64::from(TOLERATED_STALL_US)
+                [f64::from(compute_slowness(report)) / median_slowness, f64::from(metrics.reference_ns) / median_time]
+                    .map(|ratio| ratio + f64::from(stall_us) / f64::from(TOLERATED_STALL_US))
             });
-            entry.score = Some((MEDIAN_SCORE * cpu_ratio + entry.lateness) as u32);
+            [entry.score, entry.stable_score] =
+                cpu_ratios.map(|ratio| Some((MEDIAN_SCORE * ratio + entry.lateness) as u32));
         }
     }
 
