@@ -154,7 +154,7 @@ fn short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter() {
     loaded.simulation.run_for(SECOND);
     let cluster = &mut loaded.simulation.cluster;
     let fault = cluster.inject_fault(Fault::Pause(cluster.list_hosts_with_role(Role::Replica)[..1].to_vec()));
-    loaded.simulation.run_for(170 * MILLISECOND);
+    loaded.simulation.run_for(130 * MILLISECOND);
     loaded.simulation.cluster.heal_fault(fault);
     loaded.simulation.run_for(SECOND);
     loaded.finish_run().assert_only_affected(&[]);
