@@ -40,7 +40,7 @@ Each simulated figure is one run of `load --few-groups --preset contended`, of 1
 | A feeder sent only what it had applied | An idle host behind a busy relay had an `ordering` of 42 / 105 | It sends each committed entry first, after checking its CRC | 2 to 3 ms of the agreed p50 |
 | A link that had stopped pushing postponed a fetch by twice its round trip, with the delayed acknowledgements | After each change of the followers, some stream waited 200 ms for a payload that nobody had requested | The round trip of the last batch counts | With an exchange, the safe p99 fell from 263 to 175. The second build also had longer batch intervals |
 | A leaf's score promised too much | Leaves with 10 to 60‰ of steal time had 120 to 340‰ as followers, and were exchanged again | A leaf's steal time counts as higher by the replicas' median | Not measured alone. An exchange now needs about 340‰ instead of 250‰ |
-| A burst demoted a follower as slow | All 17 such demotions in two real runs were at 2.0 to 3.8 times the threshold, which demoted at once | Up to four medians above that, the lateness must last for 1 s | All but two of them were within that bound |
+| A burst demoted a follower as slow | All 17 such demotions in two real runs were at 2.0 to 3.8 times the threshold, which demoted at once | Up to four medians above that, the lateness must last for 1 s | All but two of them were within that bound. [Reverted](where-the-time-goes.md#without-role-changes): those followers had lost most of a core |
 | The same late leaves were suspended again and again | One had 6 suspensions in 25 s | The backoff doubles up to 5 s, and the moves that restart it become rarer | Not measured under load |
 | The initial joins demoted the best followers | [Bug 2240](bug-2240-common-lag-demotes-followers.md) | | |
 

@@ -157,3 +157,26 @@ Three sets of hosts differed more than two builds did. So the gain from the firs
 ## Without role changes
 
 **Question.** Do the role changes under load lower the latency, or cause its tail? How late are the leaves and members that lose their state, and for how long? The model shows none of these events, and only 400 hosts have the worst of 300 leaves. One build has a switch for each rule, and traces its inputs.
+
+The build is d7cc119e with those switches. Each row is one unchecked run of 20 to 40 s, and the hosts lost 62 to 81 cores to steal time in all. The probe ran once, with 124 / over 500 ms and 1.6% lost. From the fourth row on, no member was exchanged while there were clients.
+
+| Variant | Agreed | Safe | Demotions as slow, suspensions, members replaced |
+| --- | --- | --- | --- |
+| Unchanged | 42 / 363 | 168 / 1,049 | 12, 4, 1 |
+| No role changes, and no suspension for lateness | 60 / 10,879, 3% refused | 418 / 13,107 | |
+| Also no relief of weak followers | 3,736 / 20,709, 19% refused | 6,423 / 23,069 | |
+| **A follower leaves at twice the threshold,** without a further second. Two runs | 40 / 110, 46 / 157 | 132 / 393, 167 / 494 | 9, 5, 1 and 9, 3, 0 |
+| Also exchanges that follow the steal time within 3 s | 41 / 143 | 147 / 500 | 11, 8, 0 |
+| Instead a demotion at a lag of 160 ms, not 500. Without and with those exchanges | 2,802 / 10,748, 58 / 1,229 | 4,555 / 12,386, 254 / 1,974 | Over 100 and 28 demotions for lag |
+| The fourth row with **the credit against false slow links** | 50 / 218 | 182 / 922 | 19, 2, 1, with the most steal time |
+| That with the faster exchanges and 140 replicas | 47 / 135 | 163 / 498 | 16, 3, 1 |
+
+**Wrong guess:** that the role changes cause the tail. They are the cure. A host's steal time rises from 0.05 to 1.2 of its 2 cores within a second, and stays there after it has lost its role. That happens to some follower about every 2 s, and a follower needs 1.3 cores. It falls behind until its demotion, and every safe message waits with it. All but one of the 19 demoted followers in one run had 0.5 cores of steal time or more.
+
+| A follower's steal time in one second, cores | Under 0.1 | 0.1 to 0.2 | 0.2 to 0.35 | 0.35 to 0.5 | 0.5 to 0.75 |
+| --- | --- | --- | --- | --- | --- |
+| Share that reached 0.8 within 5 s | 0.2% | 2% | 5% | 9% | 30% |
+
+So the steal time predicts little, and faster exchanges gained nothing. A lower limit of the lag starts a cascade: each demotion moves load to followers that already lag.
+
+The traces also showed that every leaf that was suspended as late counted as being on a slow link. [Bug 2367](bug-2367-roles-move-without-a-fault.md) has that, and the other causes of the suspensions.
