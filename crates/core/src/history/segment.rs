@@ -129,7 +129,8 @@ impl Segment {
     #[inline]
     pub fn push_entry(&mut self, Entry { position, previous_position, holders, body }: Entry) {
         let route = Route::decode(body).unwrap_or(Route::from_names(0, &[]));
-        if !self.holders.ends_with(holders) {
+        // With AVX-512, a `memcmp` of no bytes at an empty vector's dangling pointer takes over 100 ns.
+        if !holders.is_empty() && !self.holders.ends_with(holders) {
             self.holders.extend_from_slice(holders);
         }
         if self.bodies.capacity() < self.bodies.len() + body.len() {
