@@ -12,10 +12,14 @@ const MAX_SCANNED_ITEM_COUNT: usize = 16 << 10;
 const MAX_LISTED_ITEM_COUNT: usize = 1000;
 
 impl NeededPage {
+    /// No page passes the position that every active daemon has acknowledged. Most later items are needed, and in an
+    /// overload they are so many that their scan for each origin would add to it.
     pub fn from_items(replicated: &ReplicatedState, incarnation: u64, start_position: u64) -> Self {
-        let (mut seqs, mut end_position, mut is_last) = (Vec::new(), replicated.sequencer.position, true);
         let (sequencer, mut backlogs) = (&replicated.sequencer, Backlogs::default());
-        for (index, item) in replicated.store.iterate_after(start_position.saturating_sub(2)).enumerate() {
+        let last_position = sequencer.acked_floor.min(sequencer.position);
+        let (mut seqs, mut end_position, mut is_last) = (Vec::new(), last_position, true);
+        let items = replicated.store.iterate_after(start_position.saturating_sub(2));
+        for (index, item) in items.take_while(|item| item.position <= last_position).enumerate() {
             if let Some((id, byte_count)) = item.get_payload()
                 && id.incarnation == incarnation
                 && item.is_needed(sequencer)

@@ -37,7 +37,7 @@ pub(crate) struct NeededPage {
     pub incarnation: u64,
     pub start_position: u64,
     pub end_position: u64,
-    /// Whether the upstream has no later item.
+    /// Whether no page follows, because an active daemon has yet to acknowledge the next position.
     pub is_last: bool,
     /// The difference of each `origin_seq` from the previous one, which starts as 0.
     pub seq_steps: Vec<u64>,
