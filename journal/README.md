@@ -71,6 +71,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [UDP transport](udp-transport.md)
 - [One clock for each link](link-clock.md)
 - [Less work for the busiest hosts](busiest-hosts.md)
+- [Batches on a host without an idle core](cpu-contention.md)
 - [Keepalives on idle paths](keepalives.md)
 - [Datagram encryption](datagram-encryption.md)
 - [The event loop](event-loop.md)

@@ -3,12 +3,17 @@
 use std::collections::BTreeMap;
 
 use super::Node;
+use crate::format::status::Role;
 use crate::{CpuMetrics, CpuSample, Time};
 
 impl Node {
     /// Call it before the first poll, and then about once per second. A daemon without samples counts as a median host.
     pub fn record_cpu_sample(&mut self, now: Time, sample: CpuSample) {
         self.lifecycle.cpu_meter.record_sample(now, sample);
+        // A leaf has a lower priority, so its waits do not predict those after a promotion.
+        if self.get_role() != Role::Leaf {
+            self.batch_pacer.record_cpu_sample(sample, self.config.settings.suspicion_timeout);
+        }
     }
 
     pub fn get_cpu_metrics(&self) -> Option<CpuMetrics> {
