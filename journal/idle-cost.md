@@ -42,6 +42,19 @@ The host model has no other load. With `cloud` hosts 50 µs apart, the cluster's
 **Wrong guess: that acknowledgements only free memory** unless a safe message, a round or a suspended daemon waits. They also complete the witnessing of hosts, and `daemon_of_a_replaced_generation_restores_the_quorum_of_the_next` failed.
 None is deferred now until all daemons have acknowledged the last change of the cluster.
 
+## Fewer pings
+
+That load then used 3.2 to 3.5 cores for 52,000 datagrams/s. The profile was flat, at 65 µs for each wake-up with cold caches, so only fewer datagrams help. 14,400 of them were pings and replies.
+
+| Option | Result |
+| --- | --- |
+| One ping for five rounds while traffic is light, no ping is lost and some peer answers within 2 ms | 3.5 to 2.7 cores, and 42,000 datagrams/s. But the first lost ping came late, and `lossy_replica_loses_its_role` exceeded its limit of 1 s |
+| The same, and three retransmissions or requests for them between two pings end it (chosen) | That test's replicas lose their role after 0.5 to 0.6 s |
+| The leader holds the token as soon as all is committed | Not built. The token already moves 60% of the time, so by calculation that saves 2,000 datagrams/s, and a lost announcement of a commit would cost up to 25 ms |
+| A least time between rotations | Not built. 3 ms would save about 5,000 datagrams/s, and add half to the latency |
+
+**The target of 2 cores is missed.** Without the workload's delay and loss it is 2.5. The ring writes 540 entries/s for 300 messages, and each causes about 45 datagrams. Most of the other entries are probably the acknowledgements of 6 safe messages.
+
 ## A bug that this exposed
 
 A digest report now often shares an entry with a message, as it always did under load. If that report showed a replica that it had diverged, the replica still sent the message to its leaves, with a position that omitted the views of its own removal.

@@ -59,6 +59,8 @@ struct Path {
 
 #[derive(Default)]
 pub(crate) struct PathMonitor {
+    /// The requests for missing data that this daemon's channels have sent.
+    pub repair_request_count: u64,
     paths: Vec<Path>,
     /// What this daemon's own paths pass. It applies at once, because an entry that is too large stalls the log.
     own_limit: DatagramLimit,

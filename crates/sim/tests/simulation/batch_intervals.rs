@@ -56,3 +56,10 @@ fn paced_follower_handles_several_batches_in_each_wake_up() {
     let batch_rate = followers.received_batch_rate[0];
     assert!(wake_up_rate < batch_rate, "{wake_up_rate} wake-ups/s for {batch_rate} received batches/s");
 }
+
+#[test]
+fn follower_sends_few_pings_under_light_traffic() {
+    let report = run_cluster(300, 0);
+    let control_rate = report.path.batch_rate["replica"]["control"];
+    assert!(control_rate < 300.0, "a follower sends {control_rate} control batches/s");
+}

@@ -35,6 +35,13 @@ const MAX_CREDIT: u64 = 20;
 /// With more than [`MAX_MEMBER_PINGER_COUNT`] followers, a replica has too many links to meet its budget of batches. While it
 /// exceeds that and has lost no ping, one ping stands for this many rounds. A mean delay needs fewer samples than a loss.
 const ROUNDS_PER_SPARSE_PING: u32 = 3;
+/// In a cluster with followers and with fewer items for each round, the pings would be over a quarter of all batches. One
+/// ping then stands for [`ROUNDS_PER_LIGHT_PING`] rounds, unless there is a sign of loss, or every peer answers late.
+const MAX_LIGHT_ITEM_COUNT: u64 = 16;
+const ROUNDS_PER_LIGHT_PING: u32 = 5;
+/// This many repairs between two pings show a loss before those do. Each of the following rounds then has its own ping.
+const SUSPECT_REPAIR_COUNT: u64 = 3;
+const SUSPECT_ROUND_COUNT: u32 = 10;
 /// A lossy link can spare small datagrams, so a ping fills one. Jumbo frames would cost too much bandwidth.
 const MAX_PING_BYTES: usize = 1500;
 
@@ -56,6 +63,13 @@ struct PeerSamples {
 
 fn get_ping_bytes(context: &Context) -> usize {
     context.get_datagram_bytes().min(MAX_PING_BYTES)
+}
+
+/// Counts the signs of loss in both directions.
+fn count_repairs(context: &Context) -> u64 {
+    let counters = &context.counters;
+    let repeated_count = counters.channel_retransmission_count + counters.entry_retransmission_count;
+    repeated_count + counters.token_retransmission_count + context.path_monitor.repair_request_count
 }
 
 /// Returns the mean over a full window of `values`, without the run of `ignored_count` that has the largest sum.
@@ -122,10 +136,15 @@ pub(crate) struct LatenessMeter {
     /// Present while traffic or a stall calls for a round.
     due_at: Option<Time>,
     credit: u64,
-    /// Whether the next ping stands for [`ROUNDS_PER_SPARSE_PING`] rounds.
-    is_sparse: bool,
-    /// The sequencer's position at the last poll.
+    /// The next ping stands for this many rounds besides its own.
+    shared_round_count: u32,
+    /// The sequencer's position at the last poll, and at the last ping.
     position: u64,
+    pinged_position: u64,
+    /// The result of [`count_repairs`] at the last ping.
+    repair_count: u64,
+    /// Until when light traffic saves no ping.
+    suspect_until: Time,
     /// The time of the last report, and the bytes that had been sent by then.
     reported: (Time, i64),
     send_rate: u32,
@@ -164,8 +183,14 @@ impl LatenessMeter {
         let is_stalled = has_feed_gap
             || (ring.index.is_some()
                 && context.check_deadline(ring.progress_at + context.get_duration(Timeouts::LATE_TOKEN)));
+        if count_repairs(context) >= self.repair_count + SUSPECT_REPAIR_COUNT {
+            self.suspect_until = now + SUSPECT_ROUND_COUNT * interval;
+        }
+        if (is_stalled || now < self.suspect_until) && self.shared_round_count + 1 == ROUNDS_PER_LIGHT_PING {
+            (self.shared_round_count, self.due_at) = (0, None);
+        }
         if self.credit > 0 || is_stalled {
-            self.due_at.get_or_insert(now.max(self.sent_at + self.count_rounds_per_ping() * interval));
+            self.due_at.get_or_insert(now.max(self.sent_at + (self.shared_round_count + 1) * interval));
         }
         let due_at = self.due_at.unwrap_or(self.sent_at + context.get_duration(Timeouts::IDLE_PING_INTERVAL));
         if due_at > now {
@@ -173,9 +198,11 @@ impl LatenessMeter {
             return false;
         }
         self.select_peers(context, sequencer);
+        let round_count = if is_stalled { 1 } else { self.select_round_count(context, sequencer, interval) };
+        (self.pinged_position, self.repair_count) = (sequencer.position, count_repairs(context));
         (self.number, self.sent_at, self.credit) = (self.number + 1, now, self.credit.saturating_sub(1));
         let first_due_at = self.due_at.take().unwrap_or(now);
-        let shared_count = self.count_rounds_per_ping() - 1;
+        let shared_count = std::mem::replace(&mut self.shared_round_count, round_count - 1);
         let due_times =
             (0..IGNORED_ROUND_COUNT as u32).map(|index| first_due_at + index.saturating_sub(shared_count) * interval);
         let samples = due_times.take_while(|&due_at| due_at <= now);
@@ -184,12 +211,7 @@ impl LatenessMeter {
             peer.samples.extend(samples.clone());
             peer.samples.drain(..peer.samples.len().saturating_sub(WINDOW_ROUND_COUNT));
         }
-        let timeout = context.get_duration(Timeouts::LATE_PING);
-        self.is_sparse = !is_stalled
-            && sequencer.replicas.followers.count_slots() > MAX_MEMBER_PINGER_COUNT
-            && context.exceeds_batch_budget()
-            && !self.peers.iter().any(|peer| peer.has_loss(now, timeout));
-        let interval = self.count_rounds_per_ping() * interval;
+        let interval = round_count * interval;
         self.due_at = (self.credit > 0).then_some(now + interval);
         context.wake_at(context.now + interval);
         true
@@ -203,8 +225,23 @@ impl LatenessMeter {
         context.broadcast_control(&destinations, &ping);
     }
 
-    fn count_rounds_per_ping(&self) -> u32 {
-        if self.is_sparse { ROUNDS_PER_SPARSE_PING } else { 1 }
+    /// Returns the number of rounds, each of `interval`, for which the ping after the one that is due stands.
+    fn select_round_count(&self, context: &Context, sequencer: &Sequencer, interval: Duration) -> u32 {
+        let (now, timeout) = (context.get_real_time(), context.get_duration(Timeouts::LATE_PING));
+        let follower_count = sequencer.replicas.followers.count_slots();
+        let item_count = sequencer.position.saturating_sub(self.pinged_position);
+        let is_light =
+            item_count as f64 <= MAX_LIGHT_ITEM_COUNT as f64 * (now - self.sent_at).div_duration_f64(interval);
+        let is_prompt = |peer: &PeerSamples| {
+            let last_delay = peer.iterate_delays(now, Time(0), timeout).last().flatten();
+            last_delay.is_some_and(|delay| delay < context.get_duration(Timeouts::FOLLOWER_LATENESS))
+        };
+        match () {
+            _ if follower_count == 0 || self.peers.iter().any(|peer| peer.has_loss(now, timeout)) => 1,
+            _ if follower_count > MAX_MEMBER_PINGER_COUNT && context.exceeds_batch_budget() => ROUNDS_PER_SPARSE_PING,
+            _ if is_light && now >= self.suspect_until && self.peers.iter().any(is_prompt) => ROUNDS_PER_LIGHT_PING,
+            _ => 1,
+        }
     }
 
     /// Replaces the peers that are no longer replicas. A ping within one host would pass no link.

@@ -353,6 +353,7 @@ impl Channel {
         let is_link_slow = context.now < self.inbound_slow_until;
         let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip);
         if !missing_ranges.is_empty() {
+            context.path_monitor.repair_request_count += 1;
             let has_reordering = std::mem::take(&mut self.receiver.has_reordering);
             let body_kind = match () {
                 _ if has_reordering => ChannelBody::ReorderedRanges,
