@@ -230,6 +230,10 @@ impl QuorumLease {
         self.is_lapsed || context.now - ring.progress_at > get_lease_duration(context, sequencer)
     }
 
+    pub fn is_unexpired(&self, context: &Context) -> bool {
+        self.real_expires_at > context.get_lease_time()
+    }
+
     pub fn begin_epoch(&mut self) {
         (self.rounds, self.real_visited_at) = (None, None);
     }

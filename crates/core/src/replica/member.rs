@@ -72,6 +72,10 @@ fn compute_ack_floor(upstream: &Upstream) -> Option<AckFloor> {
 }
 
 impl Member {
+    pub fn is_leader_with_lease(&self, context: &Context) -> bool {
+        self.ring.index == Some(0) && self.lease.is_unexpired(context)
+    }
+
     pub(super) fn new(context: &mut Context, ring: Ring, upstream: Upstream) -> Self {
         let index = ring.index.expect("the ring lists this daemon");
         Self {

@@ -120,3 +120,25 @@ fn generation_of_another_cluster_continues() {
     [first, second].iter().for_each(|side| wait_for_cluster(&mut simulation, &side.hosts, SECOND));
     assert_eq!(count_admissions(&simulation, &[0, 1, 2, 3, 4, 5, 6]), admission_count);
 }
+
+/// Bug 2472. The resumed ring still has a quorum in its table, and host 6 is absent from that.
+#[test]
+fn ring_that_resumes_without_a_lease_does_not_end_the_generation_that_has_replaced_it() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(Parameters { seed, ..build_ring_parameters(7, 3) });
+        simulation.start_cluster(6);
+        simulation.run_for(SECOND + seed as u32 * SECOND / 20);
+        let ring = simulation.cluster.list_ring_members();
+        let other_hosts = Vec::from_iter((0..7).filter(|host| !ring.contains(host)));
+        let pause = simulation.cluster.inject_fault(Fault::Pause(ring));
+        simulation.cluster.restart_daemons(&other_hosts[..3]);
+        simulation.cluster.start_daemon(6);
+        wait_for_cluster(&mut simulation, &other_hosts, 15 * SECOND);
+        simulation.run_for(2 * SECOND);
+        let client = simulation.cluster.connect_client(6, "client").unwrap();
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(3 * SECOND);
+        assert!(simulation.cluster.is_open(client), "with seed {seed}, the new generation has ended");
+        simulation.finish_run();
+    }
+}

@@ -3,7 +3,7 @@
 //! Hosts with different lists can found two generations during a partition. The one with the lower [`Rank`] ends. The other
 //! lists a majority of its hosts, and so at least one that is active in it. Probes in one direction therefore suffice:
 //!
-//! 1. The leader of a generation with a quorum sends a `Probe` to each absent host.
+//! 1. The leader of a generation with a quorum lease sends a `Probe` to each absent host.
 //! 2. A daemon with a lower rank answers with a `Reply`, if it has a quorum, or is searching and still superseded.
 //! 3. The leader answers with `Supersede` if that daemon belongs to its cluster.
 //! 4. That daemon has its generation ended. While it is superseded, it supports no founding, and asks the leader for admission.
@@ -61,7 +61,8 @@ fn request_generation_end(context: &mut Context, participant: &mut Participant) 
 impl Rivals {
     #[inline]
     pub fn poll_probes(&mut self, context: &mut Context, participant: &Participant) {
-        let is_leader = participant.replica.get_member().is_some_and(|member| member.ring.index == Some(0));
+        // After a pause, only the lease shows whether the quorum still exists.
+        let is_leader = participant.replica.get_member().is_some_and(|member| member.is_leader_with_lease(context));
         if is_leader
             && context.check_interval(&mut self.probe_at, PROBE_INTERVAL)
             && let Some(rank) = find_generation_rank(participant)
