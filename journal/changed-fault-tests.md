@@ -141,3 +141,9 @@ Both failed once on an overloaded machine. A review (by a model) found the first
 That case now accepts no gap or `expired`, and requires that nothing is replayed. An independent review narrowed it to those two results.
 
 `batch_intervals::paced_follower_handles_several_batches_in_each_wake_up` is no fault test, but has [another load and a higher limit](busiest-hosts.md#a-changed-test) than at first. It still fails without the shared wake-ups.
+
+## A power loss at a ring's decision
+
+The simulator judged each fault by the newest ring that any daemon knew. In the seed 5100005028 of `campaign --non-voters`, two of three members lost their power just as one of them decided the next ring, so no survivor could learn that decision.
+The ring was lost, as documented, but P6.4 found no cause. A power loss now also counts against the newest ring that a survivor knows. That replaces the same rule for a ring of one, and is **a wider excuse** only while no survivor has the decision.
+The decided ring still counts too, because surviving acceptors can decide it again. `simulator_rejects_the_loss_of_a_ring_after_a_power_loss_in_the_previous_one` has a history that fails, 5 ms later.

@@ -38,12 +38,6 @@ impl Cluster {
         if matches!(&self.faults.last()?.fault, Fault::Stop(hosts) if hosts.len() == self.hosts.len()) {
             return None;
         }
-        // A promotion that no learner has heard of is lost with the power of a ring's only member.
-        if matches!(self.faults.last()?.fault, Fault::PowerLoss(_))
-            && self.iterate_nodes().all(|node| node.get_role() == Role::Leaf)
-        {
-            return Some(Stall { returning_members: Vec::new(), required_count: 1 });
-        }
         let (mut returning_members, mut lost_count) = (Vec::new(), 0);
         for &host in ring {
             let records = self.faults.iter().enumerate().filter(|(_, record)| {
@@ -67,6 +61,13 @@ impl Cluster {
             ((ring.len().max(self.compute_min_ring_length()) - 1) / 2).min(self.parameters.settings.commit_copies - 1);
         let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
         (excess_count > 0).then_some(Stall { returning_members, required_count: excess_count })
+    }
+
+    /// A power loss also discards its hosts' datagrams. If no survivor knows their last decision, the ring before that
+    /// must decide again, so the latest fault counts against it too.
+    pub(crate) fn find_stall_of_previous_ring(&self) -> Option<Stall> {
+        let ring = matches!(self.faults.last()?.fault, Fault::PowerLoss(_)).then(|| self.list_ring_members())?;
+        self.find_stall(&ring)
     }
 
     /// Returns the length of the generation's longest ring, less one for each host with a fault before the latest one. A ring

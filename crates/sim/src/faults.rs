@@ -107,7 +107,7 @@ impl Cluster {
             start: self.now,
             end: None,
         });
-        self.faults[index].stall = self.find_stall(&ring);
+        self.faults[index].stall = self.find_stall(&ring).or_else(|| self.find_stall_of_previous_ring());
         FaultId(index)
     }
 

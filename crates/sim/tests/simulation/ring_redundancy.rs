@@ -1,9 +1,10 @@
 //! Only failures take the ring below `commit_copies` members, and non-voters are not promoted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_entry_loss, build_member_loss, build_parameters,
@@ -248,4 +249,39 @@ fn refilled_ring_of_two_has_a_suspended_host_as_its_witness() {
     simulation.run_for(11 * SECOND);
     assert!(clients.iter().all(|&client| simulation.cluster.is_open(client)), "a client was disconnected");
     simulation.finish_run();
+}
+
+/// Stops a member, and cuts its power and that of the coordinator `delay` after the decision. After a delay, noise also
+/// isolates the third member.
+fn cut_power_after_a_decision(delay: Duration) {
+    let mut parameters = build_ring_parameters(9, 3);
+    parameters.settings.commit_copies = 2;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(2 * SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaf = (0..9).rfind(|host| !ring.contains(host)).unwrap();
+    let client = simulation.cluster.connect_client(leaf, "client").unwrap();
+    simulation.cluster.inject_fault(Fault::Stop(vec![ring[1]]));
+    let is_decision = |event: &Event| matches!(event, Event::Reformation { .. });
+    assert_eq!(simulation.run_until_trigger(Trigger::Event(is_decision), SECOND), Some([ring[0]; 2]));
+    if !delay.is_zero() {
+        simulation.run_for(delay);
+        let rules = LinkRule::impair_inbound(&ring[2..], Filter::All, BLOCKED).add_reverse_direction();
+        simulation.cluster.inject_fault(Fault::Noise(rules));
+    }
+    simulation.cluster.inject_fault(Fault::PowerLoss(ring[..2].to_vec()));
+    simulation.run_for(12 * SECOND);
+    assert!(!simulation.cluster.is_open(client), "the ring has survived");
+    simulation.finish_run();
+}
+
+#[test]
+fn simulator_accepts_the_loss_of_a_ring_whose_successor_no_survivor_knows() {
+    cut_power_after_a_decision(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "no fault explains it")]
+fn simulator_rejects_the_loss_of_a_ring_after_a_power_loss_in_the_previous_one() {
+    cut_power_after_a_decision(5 * MILLISECOND);
 }
