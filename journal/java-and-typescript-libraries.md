@@ -47,3 +47,33 @@ In that run the daemons limited a send of 1 MiB to 75 to 125 ms in every library
 In each library, four threads or tasks sent through a reconnecting connection for 30 s, with random timeouts, interrupts or cancellations. Their daemon was paused for 1 s, killed, paused beyond its silence timeout, and stopped.
 A Python member on another daemon recorded the messages. In 3 runs with 861,000 accepted sends from Java and 76,000 from Node, all arrived in order or were in `unknownSends`, and no failed send arrived.
 A Node program that made 5,000 sends without `await` and called `process.exit` delivered all of them in each run.
+
+## Resumption
+
+The rules are [those of Rust and Python](resuming-clients.md). These questions are new, and the alternatives were rejected on paper.
+
+| Question | Choice | Alternatives |
+| --- | --- | --- |
+| Where do requests wait for the next connection? | `Channel` keeps its queue and replaces its `Transport`. A partly written request is queued again, and so is an unconfirmed flush | A retry loop in each call needs a second queue for the call order, with its own timeouts and cancellations |
+| How are denials counted across connections? | Each session starts with the counts of the earlier ones, so a waiting flush compares one number | A flag cannot tell a denial that a flush has reported from a new one |
+| Who reconnects in Node? | The event loop, while a request or an unconfirmed send waits | Only the calls, as in Java: a message that a crash has interrupted would wait for the next call |
+| A refusal without a connection in Node | It waits for one iteration of the event loop | A loop that retries with a timeout of 0 would run only microtasks, and never connect |
+
+`measure_interfaces` without and with `--resume`, in µs, with the `dev` profile on 2 cores of a machine with a load average of 120 to 160. The runs alternated.
+One run of Java's small sends with the option failed, because the saturated cores caused a suspension, and a time limit omitted TypeScript's third runs.
+
+| Operation | Java | With `resume` | TypeScript | With `resume` |
+| --- | --- | --- | --- | --- |
+| Round trip, 1 byte | 795 to 1,014 | 664 to 1,684 | 729 to 847 | 1,232 to 1,861 |
+| Send, 1 byte | 5.4 to 16 | 6.1 to 15 | 27 to 44 | 28 to 37 |
+| Send, 1 MiB | 10,800 to 12,800 | 7,400 to 21,600 | 20,100 to 27,400 | 16,900 to 20,600 |
+| Receive, 1 byte | 0.27 to 0.44 | 0.32 to 0.44 | 0.9 to 2.3 | 1.5 to 2.5 |
+| Receive, 1 MiB | 1,300 to 2,800 | 2,100 to 3,200 | 2,600 to 3,900 | 2,000 to 2,400 |
+| Join | 16 to 38 | 24 to 36 | 46 to 52 | 62 to 90 |
+
+**Wrong guess.** In the first two runs, one after the other, Java's small sends took 2 to 4 times as long with the option. That was the machine's load.
+The client's CPU time for one, as the median of 5 alternating batches, is 3.4 µs without and 2.1 µs with it, and in TypeScript 8.1 and 7.7 µs. For a receive it is 0.21 and 0.26 µs, and 0.85 and 0.86 µs.
+
+The join is the only gap that CPU time confirms: 40,000 take Node 0.45 s of user time without the option, and 0.71 s with it. Its profile has no hot spot besides the writes and the garbage collector, so it is unchanged.
+
+Four threads or tasks also sent with random timeouts and cancellations, while another received and their daemon was killed or stopped at least 16 times. In 2 runs for each language, 716,000 and 238,000 accepted sends arrived once and in order, and no failed one did.
