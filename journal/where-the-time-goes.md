@@ -180,3 +180,7 @@ The build is d7cc119e with those switches. Each row is one unchecked run of 20 t
 So the steal time predicts little, and faster exchanges gained nothing. A lower limit of the lag starts a cascade: each demotion moves load to followers that already lag.
 
 The traces also showed that every leaf that was suspended as late counted as being on a slow link. [Bug 2367](bug-2367-roles-move-without-a-fault.md) has that, and the other causes of the suspensions.
+
+## Earlier backups and fewer pings
+
+**Question.** The model does not show a host's tunnel or its waits for a core well. Do the followers' earlier backups, the longer batches of a replica that waits for a core, and the direct acknowledgements change a follower's CPU time or the latency on real hosts? 64 hosts with 40 replicas suffice for that.
