@@ -30,3 +30,17 @@ They now leave first. That also lowers the measured queueing delay, so the batch
 | 2 | 44 / 91 | 39 / 83 | 110 / 168 | 103 / 151 | 8.6, 6.9 |
 | 3 | 44 / 90 | 41 / 83 | 112 / 156 | 105 / 144 | 8.9, 7.4 |
 | 4 | 50 / 105 | 46 / 101 | 122 / 180 | 115 / 177 | 8.9, 7.2 |
+
+## Late acknowledgements go to all members
+
+The last acknowledgement waited for its feed's batch, and then 2.5 hops for its member to forward it. A follower now sends it to all members at once if the log already has that position from most daemons, so the next token holder orders it.
+The record and the rule for the release are unchanged. Each member receives about 450 more batches/s, and the agreed latency stays within the noise.
+
+| Seed | Mean of `safe_round`, before | After | Safe, after |
+| --- | --- | --- | --- |
+| 1 | 64.4 | 61.3 | 104 / 142 |
+| 2 | 65.2 | 61.8 | 100 / 147 |
+| 3 | 63.8 | 60.0 | 100 / 149 |
+| 4 | 70.5 | 66.3 | 110 / 156 |
+
+With seed 1, a threshold of 30% of the daemons gave 61.2 for twice the batches, and every second member as the destinations 64.0. A prototype with 10% added 1,800 batches/s to each member, and 4 ms to the agreed p50.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ordercast_wire::frame::peek_frame;
 
+use super::late_acks::LateAcks;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::format::checked_frame::{decode_message, write_message};
@@ -74,6 +75,7 @@ pub(super) struct Follower {
     pub ring: Ring,
     pub upstream: Upstream,
     source: Source,
+    late_acks: LateAcks,
     /// The number of the first feed. A later attachment to another upstream ends this role.
     pub first_number: u64,
     pub status: FeedStatus,
@@ -87,6 +89,7 @@ impl Follower {
         ring.end_learning();
         Self {
             source: Source::new(feeder, upstream.incarnation, number, ring.log.aru),
+            late_acks: LateAcks::default(),
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
@@ -167,6 +170,7 @@ impl Follower {
         self.upstream.apply_entries(context, &self.ring);
         self.upstream.poll_intake(context, &self.status.conditions);
         if self.is_source_current() {
+            self.send_late_acks(context);
             self.write_messages(context);
         }
         self.source.channel.poll_batches(context, context.get_batch_interval(FEED_BATCH_COST));
@@ -270,6 +274,13 @@ impl Follower {
             if !has_shortcut {
                 self.source.channel.send_data(context);
             }
+        }
+    }
+
+    fn send_late_acks(&mut self, context: &mut Context) {
+        let channel = &self.source.channel;
+        if channel.sender.get_unconsumed_bytes() < MAX_SHORTCUT_BACKLOG_BYTES {
+            self.late_acks.poll_output(context, &self.upstream, (&self.ring, &self.status.conditions), channel.number);
         }
     }
 

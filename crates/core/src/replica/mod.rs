@@ -17,6 +17,7 @@ mod follower;
 mod incremental_drop;
 pub(crate) mod item_recovery;
 mod keepalive;
+mod late_acks;
 mod lease;
 mod lease_expiry;
 mod member;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::RingConditions;
 use crate::Settings;
 
 /// In a larger ring, the datagrams for each entry grow with the square of its size.
@@ -16,6 +17,13 @@ const MAX_MEMBER_COUNT: usize = 16;
 pub(super) const MIN_BROADCAST_HOP_TIME: Duration = Duration::from_micros(750);
 /// An entry's sender and its successor acknowledge it in their own visits, within two hops.
 const VISITING_MEMBER_COUNT: usize = 2;
+
+impl RingConditions {
+    /// Whether a datagram to each of `member_count` members is worth the hops that it saves.
+    pub fn has_long_hops(&self, member_count: usize) -> bool {
+        self.rotation_time >= MIN_BROADCAST_HOP_TIME * member_count as u32
+    }
+}
 
 /// One member's state for one epoch.
 pub(super) struct Acknowledgements {

@@ -279,6 +279,16 @@ impl Sequencer {
         }
     }
 
+    /// Whether an acknowledgement that advances from `previous_position` to `position` covers a further unreleased message,
+    /// which most daemons have already acknowledged.
+    pub fn has_late_ack(&self, previous_position: u64, position: u64) -> bool {
+        let index = self.safe.unreleased.partition_point(|message| message.required_position <= previous_position);
+        self.safe.unreleased.get(index).is_some_and(|&UnreleasedMessage { required_position, .. }| {
+            let count_missing = || self.acked_positions.iter().filter(|&&acked| acked < required_position).count();
+            required_position <= position && 2 * count_missing() < self.all_daemons.count_slots() as usize
+        })
+    }
+
     fn can_release_through(&self, position: u64) -> bool {
         self.has_quorum && self.safe.unreleased.front().is_some_and(|message| message.required_position <= position)
     }

@@ -48,7 +48,8 @@ pub(crate) struct RecordRun {
     pub records: Vec<u8>,
 }
 
-/// A copy of what a follower sends through its relay, for the member that feeds the relay.
+/// A copy of what a follower sends through its relay, for the member that feeds the relay. One with late acknowledgements
+/// and no records goes to all members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shortcut {
     pub generation: u64,

@@ -1,9 +1,12 @@
 //! A follower behind a relay also sends its records and acknowledgements straight to the relay's member.
+//! Late acknowledgements go to all members.
+
+use std::time::Duration;
 
 use ordercast_sim::{Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use super::setup::{GROUP, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
+use super::setup::{GROUP, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters, list_waits};
 use crate::support::{MILLISECOND, SECOND, get_wait};
 
 /// Starts 3 members and 18 followers, of which 6 have a relay.
@@ -42,6 +45,31 @@ fn late_relay_delays_neither_agreed_nor_safe_messages() {
     assert_stable_roles(&outcome);
     let waits = Vec::from_iter(outcome.list_deliveries().iter().map(|(sample, _)| get_wait(sample)));
     assert!(waits.len() >= 2 * senders.len() && waits.iter().all(|&wait| wait < 12 * MILLISECOND), "waits = {waits:?}");
+}
+
+/// A leaf acknowledges 20 ms after the others, and its upstream's datagrams to one ring member take 20 ms more.
+#[test]
+fn late_acknowledgement_reaches_the_log_through_any_member_and_no_release_precedes_it() {
+    let delay = 20 * MILLISECOND;
+    let run_safe_round = |delayed_member_index: Option<usize>| {
+        let mut parameters = build_replica_parameters();
+        parameters.network.delay = MILLISECOND;
+        let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+        let (recipient, leaf) = (cluster.add_recipient(cluster.ring[0]), cluster.list_remote_leaves()[0]);
+        let upstream = cluster.simulation.cluster.get_upstream(leaf).expect("the leaf is attached");
+        cluster.impair_links(LinkRule::impair_pair(upstream, leaf, Filter::Kind("StreamDown"), build_delay(delay)));
+        if let Some(member) = delayed_member_index.map(|index| cluster.ring[index]) {
+            cluster.impair_links(LinkRule::impair_pair(upstream, member, Filter::Kind("FeedUp"), build_delay(delay)));
+        }
+        cluster.send_message(Service::Safe, 100);
+        cluster.run_for(100 * MILLISECOND);
+        let (sender, outcome) = (cluster.sender, cluster.finish_run());
+        assert_stable_roles(&outcome);
+        list_waits(&outcome, sender, recipient)[0]
+    };
+    let [direct_wait, waits @ ..] = [None, Some(0), Some(1), Some(2)].map(run_safe_round);
+    let is_expected = |wait: &Duration| (delay..direct_wait + delay / 4).contains(wait);
+    assert!(direct_wait > delay && waits.iter().all(is_expected), "direct_wait = {direct_wait:?}, waits = {waits:?}");
 }
 
 /// The history check requires each message once, and in its sender's order.
