@@ -4,6 +4,7 @@ import socket
 import struct
 import tempfile
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -223,6 +224,25 @@ def test_subscription_and_resent_messages_can_exceed_the_socket_buffer(start_clu
     cluster.restart_daemon(0)
     client.send(groups[-1:], b"last")
     assert [payload for payload, _ in list_messages(receive_until(client, b"last"))] == [*payloads, b"last"]
+
+
+def test_send_after_the_first_join_is_received_although_that_join_had_no_answer(start_cluster, connect_client):
+    """Bug 2401: the send was ordered, and the next connection had no cursor to continue from."""
+    cluster = start_cluster(settings="removal_timeout_ms = 2000")
+    client = open_resuming_client(connect_client, cluster.socket_paths[0])
+    client.receive_type("connected")
+
+    def send_and_await_loss():
+        client.send(["g"], b"first")
+        return client.receive_type("connection_lost")
+
+    with ThreadPoolExecutor() as pool, cluster.pause_daemons(0):
+        client.run_command("join", group="g")
+        loss = pool.submit(send_and_await_loss)
+        time.sleep(4)
+    assert loss.result()["cause"]["error"] == "daemon_silent"
+    client.send(["g"], b"last")
+    assert [payload for payload, _ in list_messages(receive_until(client, b"last"))] == [b"first", b"last"]
 
 
 def test_own_messages_stay_ignored_in_a_replay(start_cluster, connect_client):

@@ -53,7 +53,8 @@ type channel struct {
 	// isWriteClosed is whether the daemon accepts no more requests. Events can remain.
 	isWriteClosed bool
 	// hasJoined is whether the daemon has accepted a join or a subscription.
-	hasJoined bool
+	hasJoined     bool
+	hasSubscribed bool
 	// The value of sentBytes after the application's last send, and at the last FLUSH.
 	lastSendBytes uint64
 	flushBytes    uint64
@@ -109,7 +110,8 @@ func (c *channel) writeRequest(r *request) error {
 	}
 	err := c.writeFrame(r)
 	if err == nil {
-		c.hasJoined = c.hasJoined || r.frame[lengthBytes] == joinFrame || r.frame[lengthBytes] == subscribeFrame
+		c.hasSubscribed = c.hasSubscribed || r.frame[lengthBytes] == subscribeFrame
+		c.hasJoined = c.hasJoined || c.hasSubscribed || r.frame[lengthBytes] == joinFrame
 		c.requestCount++
 		c.sentBytes += uint64(requestOverheadBytes + len(r.frame) - headerBytes)
 		return nil

@@ -7,7 +7,10 @@ import (
 	"errors"
 )
 
-var errReconnecting = &RefusedError{RefusalReconnecting}
+var (
+	errReconnecting   = &RefusedError{RefusalReconnecting}
+	errAwaitingCursor = &RefusedError{RefusalReconnecting}
+)
 
 // resumer is the state that WithResume adds.
 type resumer struct {
@@ -193,8 +196,10 @@ func (c *ReconnectingConnection) prepareRequest() (*channel, error) {
 		if err == nil {
 			return channel, nil
 		}
-		if err == errReconnecting {
-			if channel.readAhead(); channel.isQueueFull() {
+		if err == errReconnecting || err == errAwaitingCursor {
+			if channel.readAhead(); err == errAwaitingCursor && channel.hasProgress {
+				continue
+			} else if channel.isQueueFull() {
 				err = ErrReceiveBufferFull
 			}
 		}

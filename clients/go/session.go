@@ -36,6 +36,8 @@ type session struct {
 	// continuation is after the cursor of the last received event, if there is one.
 	continuation  Start
 	hasTailMarker bool
+	// hasProgress is whether a Progress has arrived, which the application need not have received.
+	hasProgress bool
 	// outcome is the answer to PREDECESSOR, until it is applied. It passes the queued events.
 	outcome *outcome
 
@@ -165,6 +167,7 @@ func (s *session) handleEvent(frameType byte, body []byte, ownedFrame []byte) er
 		reason := JoinRefusal(reader.readEnumeration(len(joinRefusalNames)))
 		next.event = &SubscriptionRefused{reader.readPrefix(), reason}
 	case progressFrame:
+		s.hasProgress = true
 		next.event = &Progress{Cursor{s.generation, reader.readUint64()}, reader.readBool()}
 	case historyUnavailableFrame:
 		next.event = &HistoryUnavailable{HistoryGap(reader.readEnumeration(len(historyGapNames)))}

@@ -348,7 +348,7 @@ export class Channel {
   #settleLocalRequests(): void {
     const resumption = this.#resumption;
     if (resumption === undefined) return;
-    resumption.applyOutcome(this.session);
+    resumption.applyAnswers(this.session);
     for (let request = this.#requests.first; request !== undefined; request = this.#requests.first) {
       if (request === this.#partialRequest) return;
       if (request.hooks.isRedundant?.()) {

@@ -37,6 +37,8 @@ export class Resumption implements PendingFrames {
   readonly #formerIds: bigint[] = [];
   /** Whether the connection has subscribed, so that it gets a cursor while its groups are idle. */
   #isSubscribed = false;
+  /** The sends from this id on wait for the first cursor. Without one, the next connection could miss them and replies. */
+  #firstHeldId = Infinity;
   #isClosing = false;
   #hasUnreportedOutcome = false;
   /** An upper bound of the size of the next subscription. */
@@ -51,12 +53,14 @@ export class Resumption implements PendingFrames {
   ) {}
 
   get hasPendingFrame(): boolean {
-    return this.sends.predecessorFrame !== undefined || this.getDueFrame() !== undefined;
+    const isWaiting = this.sends.predecessorFrame !== undefined || this.#firstHeldId < Infinity;
+    return isWaiting || this.getDueFrame() !== undefined;
   }
 
   getDueFrame(): Buffer | undefined {
     if (this.#openingFrames.length > 0 || this.sends.predecessorFrame !== undefined) return this.#openingFrames[0];
-    return this.#isChangeDue() ? this.#changes.first?.frame : this.sends.unsentFrame;
+    if (this.#isChangeDue()) return this.#changes.first?.frame;
+    return this.sends.firstUnsentId < this.#firstHeldId ? this.sends.unsentFrame : undefined;
   }
 
   markFrameWritten(requestIndex: number, endBytes: number): void {
@@ -73,6 +77,7 @@ export class Resumption implements PendingFrames {
   /** A later connection only has to send. */
   beginClose(): void {
     this.#isClosing = true;
+    this.#firstHeldId = Infinity;
   }
 
   /** It follows `Memberships.startRejoin`. */
@@ -89,6 +94,7 @@ export class Resumption implements PendingFrames {
       memberships.recordJoin(group);
     }
     this.#isSubscribed = targets.length > 0;
+    this.#firstHeldId = this.#isSubscribed && this.start === "now" ? 0 : Infinity;
     if (this.#isSubscribed) this.#openingFrames.push(encodeSubscribe(this.start, targets));
     else this.start = "now";
     if (sends.predecessorFrame !== undefined) this.#openingFrames.push(sends.predecessorFrame);
@@ -104,8 +110,9 @@ export class Resumption implements PendingFrames {
     if (!this.receivesOwnMessages && this.#formerIds.push(connectionId) > MAX_FORMER_ID_COUNT) this.#formerIds.shift();
   }
 
-  /** Applies the predecessor's outcome, if `session` has it. */
-  applyOutcome(session: Session): void {
+  /** Applies the first cursor and the predecessor's outcome, if `session` has them. */
+  applyAnswers(session: Session): void {
+    if (session.hasProgress) this.#firstHeldId = Infinity;
     const { outcome } = session;
     if (this.sends.predecessorFrame === undefined || outcome === undefined) return;
     if (outcome === "unknown") {
@@ -156,6 +163,7 @@ export class Resumption implements PendingFrames {
     if (!hasConnection) return;
     const isFirstJoin = type === "join" && !this.#isSubscribed && !isElection(target);
     this.#isSubscribed ||= isFirstJoin;
+    if (isFirstJoin && !this.#isClosing) this.#firstHeldId = sendId;
     this.#changes.push({ sendId, frame: isFirstJoin ? encodeSubscribe("now", [target]) : encodeChange(type, target) });
   }
 

@@ -57,6 +57,8 @@ export class Session {
   requestCount = 0;
   /** Once it has arrived: the predecessor's first `requestCount` requests are ordered or refused. */
   outcome: { requestCount: number; deniedSendCount: number } | "unknown" | undefined;
+  /** Whether a progress event has arrived, which the application need not have taken. */
+  hasProgress = false;
   /** That of the last taken message, view or progress event before any tail marker. */
   lastCursor: Cursor | undefined;
   /** The size of the events that the application has not taken. */
@@ -183,6 +185,7 @@ export class Session {
         const end = offset + readFrameBytes(bytes, offset);
         if (end > bytes.length) break;
         const type = bytes[offset + LENGTH_BYTES];
+        this.hasProgress ||= type === FrameType.progress;
         const isEventExpected = this.member !== undefined && this.#fragmentedEvent === undefined;
         if (!isEventExpected || !EVENT_TYPES.has(type)) {
           if (batchStart < offset) this.#appendBatch(Buffer.from(bytes.subarray(batchStart, offset)));

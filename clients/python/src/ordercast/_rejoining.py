@@ -52,9 +52,11 @@ class RejoiningChannel(Channel):
             return resumption.opening_frames[0]
         if sends.predecessor_frame is not None:
             return None
-        if resumption.changes and resumption.changes[0].send_id <= sends.next_send_id - len(sends.unsent_frames):
+        send_id = sends.next_send_id - len(sends.unsent_frames)
+        if resumption.changes and resumption.changes[0].send_id <= send_id:
             return resumption.changes[0].frame
-        return sends.unsent_frames[0] if sends.unsent_frames else None
+        is_held = resumption.is_awaiting_cursor(send_id, self._session)
+        return sends.unsent_frames[0] if sends.unsent_frames and not is_held else None
 
     def _record_due_frame(self, frame: bytes) -> None:
         if self._resumption is None:

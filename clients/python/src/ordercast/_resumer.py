@@ -109,7 +109,8 @@ class Resumer(Reconnector):
         deadline, unknown_sends = get_deadline(timeout), self._unknown_sends
 
         def is_idle() -> bool:
-            return self._sends.is_empty() and not self._memberships.groups and len(self._calls.request_queue) <= 1
+            has_work = not self._sends.is_empty() or self._memberships.groups or self._is_awaiting_cursor()
+            return not has_work and len(self._calls.request_queue) <= 1
 
         while True:
             self._require_open()
@@ -220,7 +221,11 @@ class Resumer(Reconnector):
             self._calls.wake_waiters()
 
     def _needs_restoration(self) -> bool:
-        return self._member is None or self.channel._is_write_closed or self._sends.predecessor_frame is not None
+        is_ready = self._member is not None and not self.channel._is_write_closed
+        return not is_ready or self._sends.predecessor_frame is not None or self._is_awaiting_cursor()
+
+    def _is_awaiting_cursor(self) -> bool:
+        return self._resumption.is_awaiting_cursor(self._sends.next_send_id, self.channel._session)
 
     def _restore_connection(self, deadline: float, is_done: Callable[[], bool], is_closing: bool = False) -> Operation:
         """Waits until a request is possible, or `is_done`. Raises `RefusedError` at `deadline`."""
@@ -243,7 +248,8 @@ class Resumer(Reconnector):
             if self._member is None or channel._is_write_closed:
                 wait = self._read_event_ahead(is_closing)
             else:
-                needs_write = channel.write_pending_requests() is not None
+                frame = channel.write_pending_requests()
+                needs_write = frame is not None and channel._session.get_refusal(frame) is None
                 channel._require_buffer_space()
                 wait = None if channel._poll_socket() else channel._create_wait(deadline, needs_write)
             if wait is not None:

@@ -38,6 +38,8 @@ class Resumption:
         """The changes that it has yet to accept."""
         # Whether it has subscribed, so that it gets a cursor even while its groups are idle.
         self._is_subscribed = False
+        # The id of the first send after the current connection's subscription, if that has no start in the past.
+        self._first_held_id: int | None = None
         # The leaves without a view, each with its `send_id`. The messages up to that view are still due.
         self._unanswered_leaves: dict[Target, int] = {}
         # An upper bound of the size of the next subscription.
@@ -58,18 +60,24 @@ class Resumption:
         self.changes = deque(Change(send_id, _codec.encode_change(target, False)) for target, send_id in leaves)
         self.changes += (Change(sends.next_send_id, _codec.encode_change(target, True)) for target in elections)
         self._is_subscribed, self.start = bool(targets), self.start if targets else None
+        self._first_held_id = 0 if targets and self.start is None else None
         self.opening_frames = deque([_codec.encode_subscribe(self.start, targets)] if targets else [])
         if sends.predecessor_frame is not None:
             self.opening_frames.append(sends.predecessor_frame)
 
     def handle_end(self, session: Session, has_targets: bool, receives_own_messages: bool) -> None:
         self.changes.clear()
+        self._first_held_id = None
         if not has_targets and not self._unanswered_leaves:
             self.start = None
         elif self._is_subscribed:
             self.start = session.get_last_cursor() or self.start
         if not receives_own_messages and session.member is not None:
             self._former_ids.append(session.member.connection_id)
+
+    def is_awaiting_cursor(self, send_id: int, session: Session) -> bool:
+        """Whether that send must wait. Without a cursor, the next connection could miss it and the replies to it."""
+        return self._first_held_id is not None and send_id >= self._first_held_id and not session.has_progress
 
     def is_ignored_message(self, message: Message) -> bool:
         """The daemon omits only the messages of the current connection."""
@@ -90,12 +98,13 @@ class Resumption:
         elif not _is_election(target) and (has_connection or self.start is not None):
             self._unanswered_leaves[target] = send_id
         if has_connection and is_join and not self._is_subscribed and not _is_election(target):
-            self._is_subscribed = True
+            self._is_subscribed, self._first_held_id = True, send_id
             self.changes.append(Change(send_id, _codec.encode_subscribe(None, [target])))
         elif has_connection:
             self.changes.append(Change(send_id, _codec.encode_change(target, is_join)))
 
     def forget_targets(self) -> None:
+        self._first_held_id = None
         self._unanswered_leaves.clear()
         self.changes.clear()
 

@@ -58,6 +58,8 @@ class Session:
         """Whether the application has called `close`, so that events are discarded."""
         self.taken_bytes = 0
         """A lower bound of the size of the events that the application has taken since the last input."""
+        self.has_progress = False
+        """Whether a `Progress` has arrived, which the application need not have taken."""
         self.sent_bytes = 0
         self.confirmed_bytes = 0
         self.denied_send_count = 0
@@ -240,6 +242,7 @@ class Session:
             self.events.append(TailMarker())
         elif _codec.SUBSCRIPTION <= frame_type <= _codec.HISTORY_UNAVAILABLE:
             self.events.append(_codec.decode_subscription_event(frame_type, body, self.generation))
+            self.has_progress |= frame_type == _codec.PROGRESS
         elif frame_type == _codec.OUTCOME:
             self.outcome = Outcome(*_codec.ID_PAIR.unpack(body)) if body else Outcome()
         elif frame_type == _codec.NOTICE:

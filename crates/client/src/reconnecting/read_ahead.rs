@@ -1,4 +1,5 @@
-//! The events that a request of a resuming connection reads, because the next connection or an outcome is behind them.
+//! The events that a request of a resuming connection reads, because the next connection, an outcome or the first
+//! cursor is behind them.
 
 use std::collections::VecDeque;
 
@@ -88,7 +89,13 @@ impl ReconnectingConnection {
         self.resumption.is_some()
             && (self.read_ahead.is_connection_closing
                 || self.sends.is_awaiting_outcome()
+                || self.is_awaiting_cursor()
                 || !self.connection.as_ref().is_some_and(|connection| connection.is_open()))
+    }
+
+    pub(super) fn is_awaiting_cursor(&self) -> bool {
+        let pair = self.resumption.as_ref().zip(self.connection.as_ref());
+        pair.is_some_and(|(resumption, connection)| resumption.is_awaiting_cursor(connection))
     }
 
     fn get_reported_denial_count(&self) -> u64 {

@@ -263,6 +263,7 @@ while connection.get_fencing_token("dispatch").is_none() {
                 Err(error) if error.is_ending() && self.resumption.is_some() => {
                     self.read_ahead.is_connection_closing = true
                 }
+                Err(Error::Refused(Refusal::Reconnecting)) if self.needs_read_ahead() => {}
                 result => return result.map_err(|error| self.record_error(error)),
             }
         }
@@ -271,7 +272,9 @@ while connection.get_fencing_token("dispatch").is_none() {
     /// `flush` returns whether the connection has confirmed its requests. Without any, no connection is needed.
     pub(super) fn run_flush(&mut self, mut flush: impl FnMut(&mut Connection) -> Result<bool>) -> Result<bool> {
         let is_flushed = match self.run_request(|connection, _| flush(connection)) {
-            Err(Error::Refused(Refusal::Reconnecting)) if self.sends.is_empty() && !self.memberships.has_targets() => {
+            Err(Error::Refused(Refusal::Reconnecting))
+                if self.sends.is_empty() && !self.memberships.has_targets() && !self.is_awaiting_cursor() =>
+            {
                 true
             }
             result => result?,

@@ -10,7 +10,7 @@ use ordercast_wire::lease::GROUP_SUFFIX;
 use super::memberships::Memberships;
 use crate::connection::{MAX_TARGET_BYTES, check_targets};
 use crate::send_log::SendLog;
-use crate::{Connection, Message, Result, Start, Target};
+use crate::{Connection, Error, Message, Refusal, Result, Start, Target};
 
 const MAX_CHANGE_COUNT: usize = 1 << 17;
 const MAX_FORMER_ID_COUNT: usize = 1024;
@@ -95,6 +95,12 @@ impl Resumption {
         message.is_replayed && self.former_ids.contains(&message.sender.connection_id)
     }
 
+    /// Whether `connection` has subscribed, but its successor would have no point to continue from. A send must wait
+    /// meanwhile, or the client could miss that message and the replies to it.
+    pub fn is_awaiting_cursor(&self, connection: &Connection) -> bool {
+        self.is_subscribed && self.start == Start::Now && connection.get_last_cursor().is_none()
+    }
+
     pub fn is_change_queue_full(&self) -> bool {
         self.changes.len() >= MAX_CHANGE_COUNT
     }
@@ -137,6 +143,7 @@ impl Resumption {
                     self.is_subscribed = true;
                 }
                 Some(change) => connection.change_target(&change.target, change.is_join)?,
+                None if self.is_awaiting_cursor(connection) => return Err(Error::Refused(Refusal::Reconnecting)),
                 None if sends.resend_message(connection)?.is_some() => continue,
                 None => return Ok(()),
             }

@@ -431,7 +431,7 @@ final class Channel {
     if (resumption == null) {
       return;
     }
-    resumption.applyOutcome(session);
+    resumption.applyAnswers(session);
     while (partialRequest == null && !requests.isEmpty()) {
       Request request = requests.element();
       if (request.isRedundant()) {
@@ -521,6 +521,6 @@ final class Channel {
     }
     request.error = request.complete(failure);
     request.isSettled = true;
-    isEndReported |= request.error != null && failure.isEnding();
+    isEndReported |= request.error != null && failure != null && failure.isEnding();
   }
 }

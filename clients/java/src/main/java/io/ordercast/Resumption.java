@@ -17,6 +17,7 @@ import java.util.Set;
 final class Resumption implements PendingFrames {
   private static final int MAX_CHANGE_COUNT = 1 << 17;
   private static final int MAX_FORMER_ID_COUNT = 1024;
+  private static final long NO_ID = Long.MAX_VALUE;
 
   /** A join or leave that precedes the send {@code sendId}. */
   private record Change(long sendId, byte[] frame) {}
@@ -46,6 +47,12 @@ final class Resumption implements PendingFrames {
   /** Whether the connection has subscribed, so that it gets a cursor while its groups are idle. */
   private boolean isSubscribed;
 
+  /**
+   * The sends from this id on wait for the subscription's first cursor. Without one, the next
+   * connection could miss them and the replies to them.
+   */
+  private long firstHeldId = NO_ID;
+
   private boolean isClosing;
   private boolean hasUnreportedOutcome;
 
@@ -62,7 +69,7 @@ final class Resumption implements PendingFrames {
 
   @Override
   public boolean hasPendingFrame() {
-    return sends.predecessorFrame != null || getDueFrame(true) != null;
+    return sends.predecessorFrame != null || firstHeldId != NO_ID || getDueFrame(true) != null;
   }
 
   @Override
@@ -70,7 +77,10 @@ final class Resumption implements PendingFrames {
     if (!openingFrames.isEmpty() || sends.predecessorFrame != null) {
       return openingFrames.peek();
     }
-    return isChangeDue() ? changes.element().frame : sends.getUnsentFrame();
+    if (isChangeDue()) {
+      return changes.element().frame;
+    }
+    return sends.getFirstUnsentId() < firstHeldId ? sends.getUnsentFrame() : null;
   }
 
   @Override
@@ -92,6 +102,7 @@ final class Resumption implements PendingFrames {
   /** A later connection only has to send. */
   void beginClose() {
     isClosing = true;
+    firstHeldId = NO_ID;
   }
 
   /** It follows {@link Memberships#startRejoin}. */
@@ -113,6 +124,7 @@ final class Resumption implements PendingFrames {
       targets.forEach(memberships::recordJoin);
     }
     isSubscribed = !targets.isEmpty();
+    firstHeldId = isSubscribed && start == Start.NOW ? 0 : NO_ID;
     if (isSubscribed) {
       openingFrames.add(Frames.encodeSubscribe(start, targets));
     } else {
@@ -143,8 +155,11 @@ final class Resumption implements PendingFrames {
     }
   }
 
-  /** Applies the predecessor's outcome, if {@code session} has it. */
-  void applyOutcome(Session session) {
+  /** Applies the first cursor and the predecessor's outcome, if {@code session} has them. */
+  void applyAnswers(Session session) {
+    if (session.hasProgress) {
+      firstHeldId = NO_ID;
+    }
     if (sends.predecessorFrame == null || session.outcome == null) {
       return;
     }
@@ -205,6 +220,7 @@ final class Resumption implements PendingFrames {
     if (hasConnection) {
       boolean isFirstJoin = isJoin && !isSubscribed && !isElection(target);
       isSubscribed |= isFirstJoin;
+      firstHeldId = isFirstJoin && !isClosing ? sends.nextSendId : firstHeldId;
       byte[] frame =
           isFirstJoin
               ? Frames.encodeSubscribe(Start.NOW, List.of(target))

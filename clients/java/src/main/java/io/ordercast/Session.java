@@ -36,6 +36,9 @@ final class Session {
   /** That of the last taken message, view or progress event before any tail marker, or null. */
   Cursor lastCursor;
 
+  /** Whether a progress event has arrived, which the application need not have taken. */
+  boolean hasProgress;
+
   double silenceTimeoutMs = Clock.NEVER;
   long receiveLimitBytes = Long.MAX_VALUE;
 
@@ -89,6 +92,7 @@ final class Session {
           break;
         }
         byte type = input.get(offset + Frames.LENGTH_BYTES);
+        hasProgress |= type == Frames.PROGRESS;
         boolean isEventExpected = member != null && fragmentedEvent == null;
         if (!isEventExpected || !isEventType(type)) {
           copyBatch(input, batchStart, offset);

@@ -106,6 +106,7 @@ class ResumptionTest {
       assertEquals(OutcomeUnknownException.class, flush.awaitFailureClass());
     }
     connection.flush();
+    assertTrue(connection.getMember().isPresent());
   }
 
   @Test
