@@ -64,3 +64,29 @@ After the cache, `measure_interfaces` gave 1.10 against Rust's 0.57 for 1 B, so 
 **Remaining.** A receive of 1,000 B takes 2.1 times as long as in C over the socket, in a program whose heap is 4 MB, and 1.3 times with `GOGC=800`. Carving payloads from shared blocks was not tried: one retained payload would keep its block.
 
 A send of 1 MiB took 80 to 120 ms with both Rust and Go, and a round trip as long with the daemon of 3ef1fb0. That is the cluster's pace in this program, so these runs say nothing about large sends. Its cause was not found.
+
+## Resumption
+
+Go ports the rules of [the first two libraries](resuming-clients.md). The review that followed found [bug 2401](bug-2401-send-before-the-first-cursor.md) in all six.
+
+| Question | Chosen | Rejected, on paper |
+| --- | --- | --- |
+| Go: the frames of unconfirmed sends | One copy into a byte queue | Keeping the pooled buffers saves the copy, but a small send could retain a large buffer |
+| Go: a resent frame that the socket takes in part | Any later call continues it | Binding it to the present call would ignore that call's context |
+| C: a request that waits for the next connection | It polls the descriptor, for at most 20 ms at a time, because a receiving thread can consume the signal | A descriptor for each waiting call, which every other call would have to signal |
+
+**Concurrency.** Six threads made sends of up to 700 KB, joins, leaves and flushes with short timeouts, while another received, through 8 crashes and stops of the daemon.
+Go accepted 86,584 sends, and C 186,236 over the socket and 221,608 with shared memory. Each arrived once and in order.
+
+**Timings.** Microseconds without and with `--resume`, from single runs of `measure_interfaces` with the `dev` profile, on two cores at a load average of 130.
+
+| Operation | Go | C shm |
+| --- | --- | --- |
+| Round trip, 1 B | 552 / 596 | 545 / 845 |
+| Send, 1 B | 10.4 / 8.2 | 2.1 / 4.6 |
+| Send, 1 MiB | 9,560 / 9,710 | 11,473 / 9,980 |
+| Receive, 1 B | 0.53 / 0.51 | 0.36 / 0.37 |
+| Receive, 1 MiB | 610 / 535 | 186 / 243 |
+| Join | 9.3 / 17.2 | 14.6 / 9.1 |
+
+The largest ratios, C's small send and Go's join, were neither repeated nor profiled. C over the socket was not timed.

@@ -106,7 +106,9 @@ class ResumptionTest {
       assertEquals(OutcomeUnknownException.class, flush.awaitFailureClass());
     }
     connection.flush();
-    assertTrue(connection.getMember().isPresent());
+    var send = BackgroundCall.startWaitingAction(() -> connection.send("g", LARGE_PAYLOAD));
+    assertEquals(Frames.SEND, daemon.readFrame()[Frames.LENGTH_BYTES]);
+    send.awaitResult();
   }
 
   @Test
