@@ -68,6 +68,11 @@ impl Output for HostOutput<'_> {
         self.clients.get_receive_space(self.now, self.host, client)
     }
 
+    fn evict_subscriber(&mut self, client: ClientKey) {
+        let index = self.clients.get_index(self.host, client);
+        self.clients.connections[index].is_at_limit = true;
+    }
+
     fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {
         let subscriber = self.clients.get_subscriber_mut(self.host, client);
         subscriber.max_held_bytes = subscriber.max_held_bytes.max(held_bytes);

@@ -62,7 +62,7 @@ impl Cluster {
         self.connect_with_options(host, name, true, false)
     }
 
-    pub(crate) fn connect_with_options(
+    pub fn connect_with_options(
         &mut self,
         host: HostIndex,
         name: &str,

@@ -87,6 +87,9 @@ pub trait Output {
     /// Reports the size of the client's events that the node holds behind its replay. They count as unread.
     fn record_held_bytes(&mut self, _client: ClientKey, _held_bytes: usize) {}
 
+    /// Treats a prefix subscriber like a client over its limit, because this daemon cannot keep up with its messages.
+    fn evict_subscriber(&mut self, _client: ClientKey) {}
+
     fn report_resumption_failure(&mut self, _client: ClientKey, _failure: ResumptionFailure) {}
 
     /// Called before each item. The default suits a caller that copies each frame in [`Output::deliver_frame`].

@@ -96,6 +96,9 @@ impl Timeouts {
 impl Timeouts {
     /// The lag of a daemon that keeps up.
     pub const NORMAL_LAG: Timeout = Timeout::from_millis(50);
+    /// The growing lag at which a daemon disconnects the prefix subscribers that cause it, and the interval of its samples.
+    pub const MAX_PREFIX_LAG: Timeout = Timeout::from_millis(200);
+    pub const LAG_SAMPLE_INTERVAL: Timeout = Timeout::from_millis(100);
     /// A daemon that is busy with its clients slows the senders by its lag beyond this.
     pub const MAX_BACKLOG_LAG: Timeout = Timeout::from_millis(100);
     /// The unit of a `QueueDelay`.

@@ -297,6 +297,8 @@ impl Upstream {
 
     /// Sends the batches and heartbeats that are due.
     pub(super) fn serve_daemons(&mut self, context: &mut Context, conditions: &RingConditions) {
+        let (position, load) = (self.replicated.sequencer.position, conditions.load.unwrap_or_default());
+        self.streams.as_mut_slice().iter_mut().for_each(|stream| stream.assess_lag_growth(context, position, &load));
         if !self.has_diverged() {
             self.streams.send_batches(context, self.get_apply_lag(context.now));
         }
@@ -316,7 +318,7 @@ impl Upstream {
         );
         removal.into_iter().for_each(|record| self.control_records.push_record(record));
         self.meter.observe_log(context, &self.replicated);
-        self.meter.observe_load(context, conditions.load.unwrap_or_default(), |context| {
+        self.meter.observe_load(context, load, |context| {
             self.leaf_detector.measure_load(
                 context,
                 &self.replicated.sequencer,

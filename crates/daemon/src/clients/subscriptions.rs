@@ -97,6 +97,13 @@ impl ClientServer {
         (!connection.output.is_closed()).then_some(ReceiveSpace { limit_bytes, unread_bytes, is_memory_short })
     }
 
+    /// Implements `Output::evict_subscriber`.
+    pub fn evict_subscriber(&mut self, key: ClientKey) {
+        if !self.connections[key].output.is_closed() {
+            self.evict_slow_reader(key, "the rate at which this host can receive the messages of its prefixes");
+        }
+    }
+
     /// Implements `Output::record_held_bytes`.
     pub fn record_held_bytes(&mut self, key: ClientKey, held_bytes: usize) {
         let connection = &mut self.connections[key];

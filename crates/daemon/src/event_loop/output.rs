@@ -81,6 +81,10 @@ impl Output for NodeOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
+    fn evict_subscriber(&mut self, client: ClientKey) {
+        self.clients.evict_subscriber(client);
+    }
+
     fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
         self.clients.get_receive_space(client)
     }

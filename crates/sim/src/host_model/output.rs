@@ -127,6 +127,10 @@ impl Output for ModelOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
+    fn evict_subscriber(&mut self, client: ClientKey) {
+        self.clients.resumptions.evicted_keys.push(client);
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.end_client(self.now, client, ordercast_checker::End::Notice(reason));
     }

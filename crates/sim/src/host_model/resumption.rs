@@ -1,10 +1,11 @@
-//! Connections that resume after a gap, for the time that their replays take and their effect on the other clients.
+//! Connections that resume after a gap or read a prefix, for the time that their replays take and their effect on the other clients.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use ordercast_core::{ClientKey, Node, Time};
+use ordercast_wire::event::ViewCause;
 use ordercast_wire::subscription::{Start, SubscriptionEvent, Target};
 use serde::Serialize;
 
@@ -13,15 +14,18 @@ pub struct ResumptionReport {
     pub connection_count: usize,
     pub replayed_count: u64,
     pub history_unavailable_count: usize,
-    /// From the subscription to the live events, of each connection that has reached those. Ascending.
+    pub slow_reader_count: usize,
+    /// From the host's first attempt to the live events, of each connection that has reached those. Ascending.
     pub durations: Vec<Duration>,
 }
 
 /// One host's resuming connections. They send nothing, and no latency includes their events.
 #[derive(Default)]
 pub(super) struct Resumptions {
-    /// The time of each subscription, until its connection is current.
+    /// The start of each duration, until its connection is current.
     start_times: BTreeMap<ClientKey, Option<Time>>,
+    /// The prefix subscribers that the node has evicted, and still knows.
+    pub evicted_keys: Vec<ClientKey>,
     report: ResumptionReport,
 }
 
@@ -33,6 +37,13 @@ impl Resumptions {
         assert!(refusals.is_empty(), "the workload is within the limits on joins");
         self.start_times.insert(key, Some(now));
         self.report.connection_count += 1;
+    }
+
+    pub fn disconnect_evicted_clients(&mut self, node: &mut Node) {
+        for key in self.evicted_keys.drain(..).filter(|key| self.start_times.remove(key).is_some()) {
+            node.disconnect_client(key, ViewCause::SlowReader);
+            self.report.slow_reader_count += 1;
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -60,6 +71,7 @@ impl ResumptionReport {
             total.connection_count += report.connection_count;
             total.replayed_count += report.replayed_count;
             total.history_unavailable_count += report.history_unavailable_count;
+            total.slow_reader_count += report.slow_reader_count;
             total.durations.extend_from_slice(&report.durations);
         }
         total.durations.sort_unstable();
@@ -69,13 +81,13 @@ impl ResumptionReport {
 
 impl fmt::Display for ResumptionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { connection_count, replayed_count, history_unavailable_count, durations } = self;
+        let Self { connection_count, replayed_count, history_unavailable_count, slow_reader_count, durations } = self;
         let [median, max] =
             [durations.get(durations.len() / 2), durations.last()].map(|each| each.copied().unwrap_or_default());
         write!(
             formatter,
             "resumed: {} of {connection_count} are current, after a median of {median:.2?} and at most {max:.2?}; \
-             {replayed_count} replayed, {history_unavailable_count} history_unavailable",
+             {replayed_count} replayed, {history_unavailable_count} history_unavailable, {slow_reader_count} slow_reader",
             durations.len()
         )
     }

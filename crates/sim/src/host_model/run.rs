@@ -9,7 +9,7 @@ use ordercast_checker::{End, Scenario, check_history};
 use ordercast_core::status::{Role, State};
 use ordercast_core::{Node, Time};
 use ordercast_wire::cursor::Cursor;
-use ordercast_wire::subscription::{Start, Target};
+use ordercast_wire::subscription::{Prefix, Start, Target};
 use ordercast_workload::plan::Plan;
 use ordercast_workload::schedule::{Operation, OperationKind, Schedule};
 use ordercast_workload::workload::Workload;
@@ -30,6 +30,9 @@ const JOIN_SILENCE: Duration = Duration::from_millis(40);
 const DRAIN_SILENCE: Duration = Duration::from_millis(300);
 /// Faults start and end at multiples of this.
 const SLICE_DURATION: Duration = Duration::from_millis(10);
+/// A host's clients resume in this many steps. The libraries' retries spread them over half a second.
+const RESUMPTION_STEP_COUNT: usize = 10;
+const RESUMPTION_STEP_DURATION: Duration = Duration::from_millis(50);
 const FORMATION_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -180,11 +183,19 @@ impl<'a> Run<'a> {
         self.cluster.begin_pauses();
         self.recorder = TimelineRecorder::new(self.cluster.now);
         self.apply_load(interval_start, "warm-up")?;
-        if resuming_host_count > 0 {
-            self.resume_clients(plan, resuming_host_count, cursor.context("the first daemon has no generation")?);
-        }
         self.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
-        let ordered_count = self.apply_load(interval_start + duration, "measured")?;
+        let mut host_indexes = Vec::from_iter(0..self.cluster.hosts.len());
+        host_indexes.sort_by_key(|&index| self.cluster.hosts[index].get_role() != Some(Role::Leaf));
+        self.add_prefix_readers(workload, &host_indexes);
+        host_indexes.truncate(resuming_host_count);
+        let (interval_end, mut ordered_count) = (interval_start + duration, 0);
+        for step_index in (0..RESUMPTION_STEP_COUNT).filter(|_| resuming_host_count > 0) {
+            let cursor = cursor.context("the first daemon has no generation")?;
+            self.resume_clients(plan, &host_indexes, step_index, cursor);
+            ordered_count +=
+                self.apply_load(interval_end.min(self.cluster.now + RESUMPTION_STEP_DURATION), "resuming")?;
+        }
+        ordered_count += self.apply_load(interval_end, "measured")?;
         Ok((self.cluster.hosts.iter_mut().map(|host| host.end_interval(duration)).collect(), ordered_count))
     }
 
@@ -206,21 +217,32 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Subscribes a further connection to the initial groups of each client on `host_count` hosts, the leaves first.
-    fn resume_clients(&mut self, plan: &Plan, host_count: usize, cursor: Cursor) {
-        let (workload, ModelCluster { now, hosts, environment, .. }) = (&plan.workload, &mut self.cluster);
+    /// Subscribes a further connection to each of the workload's shards, on the hosts of `host_indexes` in turn.
+    fn add_prefix_readers(&mut self, workload: &Workload, host_indexes: &[HostIndex]) {
+        let shard_count = workload.prefix_shard_count;
+        for (shard_index, &index) in (0..shard_count).zip(host_indexes.iter().cycle()) {
+            let host = &mut self.cluster.hosts[index];
+            let node = &mut host.daemon.as_mut().expect("no fault has started").node;
+            let key = 2 * workload.list_client_indices(index).count() + shard_index as usize / host_indexes.len();
+            let target = Target::Prefix(Prefix { prefix: "", shard_index, shard_count });
+            host.clients.resumptions.resume_client(self.cluster.now, node, key, Start::Now, &[target]);
+        }
+    }
+
+    /// Subscribes a further connection to the initial groups of each client of the step, on the hosts of `host_indexes`.
+    fn resume_clients(&mut self, plan: &Plan, host_indexes: &[HostIndex], step_index: usize, cursor: Cursor) {
+        let (workload, ModelCluster { hosts, environment, .. }) = (&plan.workload, &mut self.cluster);
         let mut all_targets = vec![Vec::new(); workload.client_count];
         for (name, group) in environment.group_names.iter().zip(&plan.groups) {
             group.members.iter().for_each(|&client_index| all_targets[client_index as usize].push(Target::Group(name)));
         }
-        let mut host_indexes = Vec::from_iter(0..hosts.len());
-        host_indexes.sort_by_key(|&index| hosts[index].get_role() != Some(Role::Leaf));
-        for index in host_indexes.into_iter().take(host_count) {
+        for &index in host_indexes {
             let (host, client_indexes) = (&mut hosts[index], Vec::from_iter(workload.list_client_indices(index)));
             let node = &mut host.daemon.as_mut().expect("no fault has started").node;
-            for (key, &client_index) in (client_indexes.len()..).zip(&client_indexes) {
+            let clients = (client_indexes.len()..).zip(&client_indexes);
+            for (key, &client_index) in clients.skip(step_index).step_by(RESUMPTION_STEP_COUNT) {
                 host.clients.resumptions.resume_client(
-                    *now,
+                    environment.measured_interval.start,
                     node,
                     key,
                     Start::After(cursor),
@@ -256,6 +278,9 @@ impl<'a> Run<'a> {
         while let Some(operation) = self.schedule.next_if(|operation| get_time(operation) < end) {
             let host = operation.client_index as usize % hosts.len();
             hosts[host].clients.queue_operation(get_time(&operation), operation);
+        }
+        for host in hosts {
+            host.daemon.iter_mut().for_each(|each| host.clients.resumptions.disconnect_evicted_clients(&mut each.node));
         }
         self.cluster.run_until(end);
     }

@@ -8,6 +8,7 @@ use ordercast_wire::frame::{HEADER_BYTES, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
+use super::prefix_load::PrefixLoad;
 use super::state_views::StateViews;
 use super::{BYTES_PER_WORK_UNIT, MAX_PREFETCH_COUNT};
 use crate::base::member_list::{MemberList, locate_members};
@@ -109,6 +110,7 @@ pub(crate) struct Groups {
     /// The open connections that have subscribed to each prefix, and the prefixes of each of those.
     subscribers: PrefixTable<Vec<Recipient>>,
     prefixes_by_connection: HashMap<u64, BTreeSet<OwnedPrefix>>,
+    pub(super) prefix_load: PrefixLoad,
 }
 
 impl Groups {
@@ -120,6 +122,7 @@ impl Groups {
         }
         for prefix in self.prefixes_by_connection.remove(&connection_id).unwrap_or_default() {
             self.remove_subscription(connection_id, &prefix);
+            self.prefix_load.restart_sample();
         }
     }
 
@@ -181,7 +184,9 @@ impl Groups {
     ) -> Result<usize, Malformed> {
         let route = Route::decode(frame.get(MESSAGE_BODY_OFFSET..).ok_or(Malformed)?)?;
         let mut selected = SmallVec::new();
-        self.select_recipients(clients, route, &mut selected);
+        if !self.select_recipients(clients, route, &mut selected) {
+            self.prefix_load.record_message(&selected, frame.len());
+        }
         selected.iter().for_each(|&client| clients.subscribers.deliver_event(output, client, frame));
         if confirms_request && clients.is_local(route.sender_id) {
             debug_assert!(
@@ -193,15 +198,16 @@ impl Groups {
         Ok(selected.len())
     }
 
-    /// Fills the empty `selected` with the clients that a message is for, and counts the message.
+    /// Fills the empty `selected` with the clients that a message is for, and counts the message. Returns whether this
+    /// daemon would get it without a prefix.
     #[inline]
     pub(super) fn select_recipients(
         &mut self,
         clients: &mut ClientTable,
         route: Route,
         selected: &mut SmallVec<[ClientKey; 32]>,
-    ) {
-        let mut source_count = 0;
+    ) -> bool {
+        let (mut source_count, mut is_addressed) = (0, false);
         for name in route.iterate_names() {
             if !self.subscribers.is_empty() {
                 self.subscribers.for_each_match(name, |recipients| {
@@ -221,12 +227,13 @@ impl Groups {
             } else {
                 continue;
             }
-            source_count += 1;
+            (source_count, is_addressed) = (source_count + 1, true);
         }
         if source_count > 1 {
             selected.sort_unstable();
             selected.dedup();
         }
+        is_addressed
     }
 
     /// Applies and delivers the view of a join or a removal, and returns the number of recipients.

@@ -2,6 +2,7 @@
 
 mod bulk_share;
 mod groups;
+mod prefix_load;
 mod safe_payloads;
 mod settings_exchange;
 mod state_views;
@@ -213,6 +214,7 @@ impl Delivery {
                         let is_release = split_frame(frame)?.0 == SAFE_RELEASE_ITEM;
                         let frame = if is_release { &self.frame_buffer } else { frame };
                         self.bulk_share.record_item(&self.large_groups, frame, ITEM_WORK + item_work);
+                        self.groups.prefix_load.record_item(ITEM_WORK + item_work);
                         item_work
                     }
                     None => self.groups.deliver_state_view(context.output, clients, &mut self.frame_buffer)?,
@@ -226,6 +228,7 @@ impl Delivery {
         context: &mut Context,
         clients: &mut ClientTable,
         uplink: &mut Channel,
+        is_uplink_local: bool,
     ) -> Result<(), ItemError> {
         if self.has_failed {
             return Ok(());
@@ -265,7 +268,11 @@ impl Delivery {
         if self.backlog_since.is_none() && !has_copy_backlog {
             self.bulk_share = BulkShare::default();
         }
+        self.groups.prefix_load.evict_subscribers(context.output, uplink.is_falling_behind);
+        // Without followers, a ring member receives every message whatever its prefixes.
+        let has_full_log = is_uplink_local && self.followers.is_empty();
         let state = match () {
+            _ if self.groups.prefix_load.is_dominant() && !has_full_log => DeliveryState::ForPrefixes,
             _ if !is_late && !has_copy_backlog => DeliveryState::Current,
             _ if self.bulk_share.is_bulk_the_cause() => DeliveryState::BehindWithBulk,
             _ => DeliveryState::Behind,

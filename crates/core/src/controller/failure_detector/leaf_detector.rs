@@ -264,6 +264,8 @@ fn get_flood_delay(context: &Context, stream: &DaemonStream, delay: Duration) ->
     match () {
         // A daemon that is about to be suspended must not delay the others until then.
         _ if context.now - stream.progress_at >= normal_lag || stream.is_suspension_expected => Duration::ZERO,
+        // It disconnects its prefix subscribers instead.
+        _ if stream.channel.delivery_state == DeliveryState::ForPrefixes => Duration::ZERO,
         _ if stream.is_window_full() => delay + normal_lag,
         _ if stream.channel.delivery_state.is_behind() => {
             delay.saturating_sub(context.get_duration(Timeouts::MAX_BACKLOG_LAG))

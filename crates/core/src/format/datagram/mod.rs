@@ -102,6 +102,7 @@ pub(crate) struct ChannelHeader {
     /// The time until the sender's next batch if it paces them, and otherwise zero.
     pub pacing_us: U16,
     /// From a leaf: whether it gets items faster than it can deliver them to its clients.
+    /// From an upstream: `Behind` if a stream that is `ForPrefixes` keeps falling behind.
     pub delivery_state: DeliveryState,
     /// From an upstream: whether the generation has no quorum, or cannot renew its lease on one. The item that states a loss
     /// of the quorum can wait behind a missing payload.
@@ -117,11 +118,13 @@ pub(crate) enum DeliveryState {
     BehindWithBulk = 1,
     /// Other items cause it. Only the general backpressure applies.
     Behind = 2,
+    /// Prefix subscribers cause most of the items. No backlog then slows the senders.
+    ForPrefixes = 3,
 }
 
 impl DeliveryState {
     pub fn is_behind(self) -> bool {
-        self != Self::Current
+        matches!(self, Self::BehindWithBulk | Self::Behind)
     }
 }
 

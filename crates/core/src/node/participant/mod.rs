@@ -506,7 +506,7 @@ impl Participant {
         self.exchange_locally(context, clients);
         if let Some(uplink) = &mut self.uplink {
             let position = self.delivery.position;
-            self.delivery.consume_items(context, clients, uplink)?;
+            self.delivery.consume_items(context, clients, uplink, self.is_uplink_local)?;
             clients.poll_subscribers(context, &self.delivery, &mut self.history.replays, self.generation);
             let contact_at = self.replica.get_member().map_or(self.heard_at, |member| member.ring.progress_at);
             self.delivery.poll_founding(context, contact_at);

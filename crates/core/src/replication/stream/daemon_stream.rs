@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::lag_growth::LagGrowth;
 use super::meter::StreamMeter;
 use super::prefetch::Prefetch;
 use super::{ItemStore, PayloadSource};
@@ -84,6 +85,7 @@ pub(crate) struct DaemonStream {
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
     pub(super) meter: StreamMeter,
+    pub(super) lag_growth: LagGrowth,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
     pub acked_position: u64,
@@ -131,6 +133,7 @@ impl DaemonStream {
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog::new(now, position)),
             meter: StreamMeter::default(),
+            lag_growth: LagGrowth::default(),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,

@@ -4,6 +4,7 @@ mod archive;
 mod archive_usage;
 mod daemon_stream;
 mod dense_pacer;
+mod lag_growth;
 mod meter;
 mod prefetch;
 mod store;

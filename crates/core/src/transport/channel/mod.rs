@@ -59,6 +59,8 @@ pub(crate) struct Channel {
     pub received_pacing_us: u16,
     /// See [`ChannelHeader::delivery_state`]. A leaf sends this value, and an upstream holds the last received one.
     pub delivery_state: DeliveryState,
+    /// That field in the opposite direction.
+    pub is_falling_behind: bool,
     /// See [`ChannelHeader::is_quorum_lost`]. An upstream sends this value, and a leaf holds the last received one.
     pub is_quorum_lost: bool,
     /// The value to send. Its `consumed_position` is at least the highest received one.
@@ -97,6 +99,7 @@ impl Channel {
             pacing_us: 0,
             received_pacing_us: 0,
             delivery_state: DeliveryState::Current,
+            is_falling_behind: false,
             is_quorum_lost: false,
             watermark: Watermark::default(),
             sender: Sender::new(window_bytes, kind),
@@ -163,6 +166,7 @@ impl Channel {
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
             (self.lease_round, self.is_quorum_lost) = (header.lease_round.get(), header.is_quorum_lost);
+            self.is_falling_behind = header.delivery_state.is_behind();
         } else if header.lease_round == self.lease_round {
             self.echoed_round = Some(self.lease_round);
         }
@@ -382,6 +386,7 @@ impl Channel {
         self.sender.move_to_receiver(&mut other.receiver);
         other.sender.move_to_receiver(&mut self.receiver);
         (other.delivery_state, self.is_quorum_lost) = (self.delivery_state, other.is_quorum_lost);
+        self.is_falling_behind = other.is_falling_behind;
         other.watermark.raise_consumed_position(self.watermark.consumed_position.get());
         (self.heard_at, other.heard_at) = (Some(now), Some(now));
     }
@@ -453,7 +458,11 @@ impl Channel {
             timestamp: timestamp.into(),
             returned_timestamp: returned_timestamp.into(),
             pacing_us: self.pacing_us.into(),
-            delivery_state: self.delivery_state,
+            delivery_state: match self.kind {
+                Kind::StreamDown if self.is_falling_behind => DeliveryState::Behind,
+                Kind::StreamDown => DeliveryState::Current,
+                _ => self.delivery_state,
+            },
             is_quorum_lost: self.is_quorum_lost,
             watermark: self.watermark,
         }

@@ -13,6 +13,7 @@ mod non_voters;
 mod origins;
 mod overload;
 mod payload_loss;
+mod prefix_overload;
 mod pushes;
 mod resubmission;
 mod retention;
