@@ -37,8 +37,10 @@ struct Pass {
     /// The segments to examine, the latest last, because that is the most likely to be read. `None` during the survey.
     segments: Option<Vec<(Shard, Span)>>,
     offers: Vec<OpenOffer>,
-    /// When a copy was last completed.
+    /// When a copy was last completed, or the store was last read. A small window can need seconds for one segment.
     progress_at: Time,
+    /// The counter `history_sent_bytes` at that time.
+    sent_bytes: u64,
 }
 
 #[derive(Default)]
@@ -177,6 +179,9 @@ impl Pass {
         }
         let has_ended = segments.is_empty() && self.offers.is_empty();
         self.segments = Some(segments);
+        if self.is_urgent && self.sent_bytes < context.counters.history_sent_bytes {
+            (self.sent_bytes, self.progress_at) = (context.counters.history_sent_bytes, context.now);
+        }
         let stall_limit = if self.is_urgent {
             2 * context.get_duration(Timeouts::HISTORY_OFFER_TIMEOUT)
         } else {
@@ -210,7 +215,14 @@ impl Offers {
             let mut directory = Directory::default();
             directory.start_survey(context, environment, is_urgent && has_messages);
             directory.stated_position = expired_position;
-            Box::new(Pass { is_urgent, directory, segments: None, offers: Vec::new(), progress_at: context.now })
+            Box::new(Pass {
+                is_urgent,
+                directory,
+                segments: None,
+                offers: Vec::new(),
+                progress_at: context.now,
+                sent_bytes: 0,
+            })
         });
     }
 

@@ -82,7 +82,8 @@ impl Read {
         let PendingRequest { sent_at, loss_at, parts, .. } = self.pending.as_mut().ok_or(Malformed)?;
         // A reply is one batch, so only reordering delays a part beyond the last. Repeated losses get the full backoff.
         if part.index.checked_add(1) == Some(part.count) && self.timeout_count < SHORT_TIMEOUT_COUNT {
-            *loss_at = (*loss_at).min(context.now + (context.now - *sent_at).max(MIN_REORDERING_WAIT));
+            let wait = (context.now - *sent_at).max(self.round_trip).max(MIN_REORDERING_WAIT) + window.base_delay;
+            *loss_at = (*loss_at).min(context.now + wait);
         }
         parts.resize(part.count.into(), Vec::new());
         *parts.get_mut(usize::from(part.index)).ok_or(Malformed)? = part.bytes;
@@ -97,7 +98,8 @@ impl Read {
         }
         let round_trip = (context.now - request.sent_at).saturating_sub(end.queue_delay);
         self.round_trip = self.round_trip.min(round_trip);
-        window.record_reply(context.now, request.max_bytes, round_trip - self.round_trip, end.queue_delay);
+        let delays = [round_trip - self.round_trip, end.queue_delay];
+        window.record_reply(context.now, request.sent_at, request.max_bytes, delays);
         if self.source != context.config.address {
             window.budget.spend_bytes(context.now, reply.len(), window.bytes_per_second);
         }
@@ -108,17 +110,15 @@ impl Read {
     }
 
     fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
-        let timeout =
-            context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + 3 * self.round_trip + 2 * self.end.queue_delay;
+        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.base_delay);
+        let timeout = context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + delay;
         let timeout = timeout * (1 << self.timeout_count.saturating_sub(SHORT_TIMEOUT_COUNT));
-        if self
-            .pending
-            .take_if(|request| context.check_deadline(request.loss_at.min(request.sent_at + timeout)))
-            .is_some()
-        {
+        let is_due =
+            |request: &mut PendingRequest| context.check_deadline(request.loss_at.min(request.sent_at + timeout));
+        if let Some(request) = self.pending.take_if(is_due) {
             self.timeout_count += 1;
             self.has_failed |= self.timeout_count > MAX_TIMEOUT_COUNT;
-            window.record_timeout();
+            window.record_timeout(context.now, request.sent_at);
         }
     }
 

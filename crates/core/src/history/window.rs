@@ -1,4 +1,7 @@
-//! The congestion control of a daemon's reads. It yields to the ordering, because any queue on a path shrinks it.
+//! The congestion control of a daemon's reads. It yields to the ordering, because a queue that the reads cause shrinks it.
+//!
+//! Busy hosts add a delay that no window can shorten. Yielding to that would make a replay slower than the expiry. So a
+//! delay counts as the reads' own only if halving the window shortens it.
 
 use std::time::Duration;
 
@@ -10,15 +13,33 @@ pub(super) const MAX_PAGE_BYTES: usize = 32 << 10;
 const MIN_WINDOW_BYTES: usize = 1 << 10;
 const INITIAL_WINDOW_BYTES: usize = 16 << 10;
 const MAX_WINDOW_BYTES: usize = 16 * MAX_PAGE_BYTES;
-/// The delay that the largest window may have. See [`Window::get_target_delay`].
+/// The delay that the largest window may cause. See [`Window::get_target_delay`].
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(4);
-/// The window halves if every reply of one interval was late, so one stalled peer has no effect.
-const MIN_INTERVAL: Duration = Duration::from_millis(20);
-const MIN_INTERVAL_REPLY_COUNT: u32 = 4;
+/// A step has this many replies or more, and only its least delay counts, so one stalled peer has no effect.
+const MIN_STEP_REPLY_COUNT: u32 = 4;
 
 /// Returns how many pages must be in flight to read one in each millisecond, which is a daemon's highest rate.
 pub(super) fn count_pages_in_flight(round_trip: Duration) -> u64 {
     (round_trip.as_millis() as u64 + 1).min((MAX_WINDOW_BYTES / MAX_PAGE_BYTES) as u64)
+}
+
+/// Consecutive replies, until their pages amount to the window.
+#[derive(Default)]
+struct Step {
+    page_bytes: usize,
+    reply_count: u32,
+    /// The least delay on a path, and the least wait at a server.
+    min_delays: Option<[Duration; 2]>,
+}
+
+/// The result of the last step.
+#[derive(Clone, Copy)]
+enum Trend {
+    Growing,
+    /// Its delay was above the target. The next step must confirm that.
+    Late,
+    /// The window has halved at this delay.
+    Halved(Duration),
 }
 
 pub(super) struct Window {
@@ -26,16 +47,31 @@ pub(super) struct Window {
     pub byte_count: usize,
     pub budget: Budget,
     pub bytes_per_second: u64,
-    interval_end: Time,
-    reply_count: u32,
-    /// Within the present interval, the least delay on a path and the least that includes the wait at the server.
-    min_delays: Option<[Duration; 2]>,
+    /// The part of the paths' delay that the reads do not cause.
+    pub base_delay: Duration,
+    step: Step,
+    trend: Trend,
+    /// The last late step. Only later requests show the effect of the present size.
+    late_at: Time,
+    /// The last timeout that has reduced the window.
+    timeout_at: Time,
+    /// Whether the last halving has shortened the delay. The window then grows slowly.
+    is_near_capacity: bool,
 }
 
 impl Window {
     pub fn new(bytes_per_second: u64) -> Self {
-        let (budget, byte_count) = (Budget::default(), INITIAL_WINDOW_BYTES);
-        Self { byte_count, budget, bytes_per_second, interval_end: Time(0), reply_count: 0, min_delays: None }
+        Self {
+            byte_count: INITIAL_WINDOW_BYTES,
+            budget: Budget::default(),
+            bytes_per_second,
+            base_delay: Duration::ZERO,
+            step: Step::default(),
+            trend: Trend::Growing,
+            late_at: Time(0),
+            timeout_at: Time(0),
+            is_near_capacity: false,
+        }
     }
 
     /// A small window is divided too, so that a loss or a stalled peer blocks only a part of it.
@@ -43,64 +79,113 @@ impl Window {
         (self.byte_count / 2).clamp(MIN_WINDOW_BYTES, MAX_PAGE_BYTES)
     }
 
-    /// A small window tolerates a longer delay, because a busy host has one that no window can shorten. With a constant
-    /// target, that would reduce the reads to one datagram for each round trip.
+    /// A small window may cause a longer delay, because on a slow link a few datagrams do.
     fn get_target_delay(&self) -> Duration {
         MIN_TARGET_DELAY.mul_f64((MAX_WINDOW_BYTES as f64 / self.byte_count as f64).sqrt())
     }
 
-    /// `path_delay` is the round trip above that path's shortest, without the `queue_delay` at the server.
-    pub fn record_reply(&mut self, now: Time, page_bytes: usize, path_delay: Duration, queue_delay: Duration) {
-        let [min_path_delay, min_delay] = self.min_delays.unwrap_or([Duration::MAX; 2]);
-        let delays = [min_path_delay.min(path_delay), min_delay.min(path_delay + queue_delay)];
-        (self.min_delays, self.reply_count) = (Some(delays), self.reply_count + 1);
-        let target_delay = self.get_target_delay();
-        if path_delay + queue_delay <= target_delay {
-            self.byte_count = MAX_WINDOW_BYTES.min(self.byte_count + page_bytes / 2);
+    /// The request has left at `sent_at`. `delays` are the round trip above that path's shortest without the wait at the
+    /// server, and that wait.
+    pub fn record_reply(&mut self, now: Time, sent_at: Time, page_bytes: usize, delays: [Duration; 2]) {
+        if sent_at < self.late_at {
+            return;
         }
-        if now >= self.interval_end && self.reply_count >= MIN_INTERVAL_REPLY_COUNT {
-            (self.interval_end, self.reply_count, self.min_delays) = (now + MIN_INTERVAL, 0, None);
-            // Small pages would only add to the work of a busy server.
-            let min_bytes = if delays[0] > target_delay { MIN_WINDOW_BYTES } else { 2 * MAX_PAGE_BYTES };
-            if delays[1] > target_delay {
-                self.byte_count = self.byte_count.min(min_bytes.max(self.byte_count / 2));
-            }
+        let step = &mut self.step;
+        let min_delays = step.min_delays.map_or(delays, |min| [0, 1].map(|index| min[index].min(delays[index])));
+        (step.page_bytes, step.reply_count) = (step.page_bytes + page_bytes, step.reply_count + 1);
+        step.min_delays = Some(min_delays);
+        if step.page_bytes >= self.byte_count && step.reply_count >= MIN_STEP_REPLY_COUNT {
+            self.step = Step::default();
+            self.byte_count = self.compute_next_size(now, min_delays).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }
     }
 
-    pub fn record_timeout(&mut self) {
-        self.byte_count = MIN_WINDOW_BYTES.max(self.byte_count / 4 * 3);
+    fn compute_next_size(&mut self, now: Time, [path_delay, queue_delay]: [Duration; 2]) -> usize {
+        let (target_delay, excess_delay) = (self.get_target_delay(), path_delay.saturating_sub(self.base_delay));
+        self.base_delay -= self.base_delay.saturating_sub(path_delay) / 8;
+        let previous_trend = std::mem::replace(&mut self.trend, Trend::Growing);
+        if let Trend::Halved(previous_delay) = previous_trend {
+            self.is_near_capacity = 8 * excess_delay <= 7 * previous_delay;
+            if !self.is_near_capacity {
+                self.base_delay += excess_delay.min(previous_delay);
+                return 2 * self.byte_count;
+            }
+        }
+        if excess_delay > target_delay {
+            let is_confirmed = !matches!(previous_trend, Trend::Growing);
+            (self.trend, self.late_at) = (if is_confirmed { Trend::Halved(excess_delay) } else { Trend::Late }, now);
+            return self.byte_count >> u32::from(is_confirmed);
+        }
+        let grown_bytes = self.byte_count + self.byte_count / if self.is_near_capacity { 4 } else { 1 };
+        // Many daemons share a server, so its queue always counts. Small pages would only add to its work.
+        if queue_delay > target_delay {
+            (self.byte_count / 2).max(2 * MAX_PAGE_BYTES).min(grown_bytes)
+        } else {
+            grown_bytes
+        }
+    }
+
+    /// The requests that were in flight together count once, because one stall makes all of them time out.
+    pub fn record_timeout(&mut self, now: Time, sent_at: Time) {
+        if sent_at >= self.timeout_at {
+            (self.byte_count, self.timeout_at) = (MIN_WINDOW_BYTES.max(self.byte_count / 4 * 3), now);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    /// Returns the least and the greatest size in the steady state, if the path's delay is a function of that size.
-    fn find_size_range(compute_delay: impl Fn(usize) -> Duration) -> [usize; 2] {
-        let (mut window, mut now) = (Window::new(1), Time(0));
-        let sizes = Vec::from_iter((0..2000).map(|_| {
-            let (page_bytes, delay) = (window.get_page_bytes(), compute_delay(window.byte_count));
-            now = now + delay * page_bytes as u32 / window.byte_count as u32;
-            window.record_reply(now, page_bytes, delay, Duration::ZERO);
+    /// Returns the sizes in the steady state, ascending. Each reply passes a link of `mbit_s`, and also has a delay from
+    /// `draw_delay_ms`.
+    fn list_sizes(mbit_s: u64, mut draw_delay_ms: impl FnMut() -> u64) -> Vec<usize> {
+        let (mut window, mut now, mut link_free_at) = (Window::new(1), Time(0), Time(0));
+        let mut replies = VecDeque::<(Time, Time, usize)>::new();
+        let sizes = (0..4000).map(|_| {
+            let page_bytes = window.get_page_bytes();
+            while replies.iter().map(|reply| reply.2).sum::<usize>() + page_bytes <= window.byte_count {
+                link_free_at = link_free_at.max(now) + Duration::from_micros(8 * page_bytes as u64 / mbit_s);
+                replies.push_back((link_free_at + Duration::from_millis(draw_delay_ms()), now, page_bytes));
+            }
+            replies.make_contiguous().sort_unstable();
+            let (arrived_at, sent_at, page_bytes) = replies.pop_front().unwrap();
+            now = arrived_at;
+            window.record_reply(now, sent_at, page_bytes, [now - sent_at, Duration::ZERO]);
             window.byte_count
-        }));
-        [sizes[1000..].iter().min(), sizes[1000..].iter().max()].map(|size| *size.unwrap())
+        });
+        let mut sizes = Vec::from_iter(sizes.skip(2000));
+        sizes.sort_unstable();
+        sizes
     }
 
     #[test]
-    fn constant_delay_of_a_busy_host_leaves_a_useful_window() {
-        let [min_bytes, _] = find_size_range(|_| Duration::from_millis(12));
-        assert!(min_bytes >= 24 << 10, "min_bytes = {min_bytes}");
+    fn delay_of_busy_hosts_leaves_a_large_window() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for delays_ms in [12..=12, 100..=100, 0..=30, 20..=80] {
+            let sizes = list_sizes(10_000, || rng.u64(delays_ms.clone()));
+            let [min_bytes, median_bytes] = [sizes[0], sizes[sizes.len() / 2]];
+            assert!(min_bytes >= 24 << 10 && median_bytes >= 200 << 10, "{min_bytes}, {median_bytes} at {delays_ms:?}");
+        }
     }
 
     #[test]
     fn queue_of_a_slow_link_stays_short() {
         for (mbit_s, max_delay_ms) in [(1, 60), (16, 25), (500, 7)] {
-            let compute_delay = |byte_count| Duration::from_micros(8 * byte_count as u64 / mbit_s);
-            let [_, max_bytes] = find_size_range(compute_delay);
-            assert!(compute_delay(max_bytes).as_millis() <= max_delay_ms, "{max_bytes} bytes at {mbit_s} Mbit/s");
+            let max_bytes = *list_sizes(mbit_s, || 0).last().unwrap();
+            assert!(8 * max_bytes as u64 / mbit_s / 1000 <= max_delay_ms, "{max_bytes} bytes at {mbit_s} Mbit/s");
+        }
+    }
+
+    #[test]
+    fn delay_of_busy_hosts_hides_no_queue_of_a_slow_link() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (mbit_s, max_delay_ms) in [(1, 120), (16, 100)] {
+            let sizes = list_sizes(mbit_s, || rng.u64(0..=30));
+            let byte_count = sizes[sizes.len() * 9 / 10];
+            assert!(8 * byte_count as u64 / mbit_s / 1000 <= max_delay_ms, "{byte_count} bytes at {mbit_s} Mbit/s");
         }
     }
 }

@@ -436,3 +436,29 @@ fn history_survives_repeated_suspensions_of_all_holders_and_a_rolling_restart() 
         cluster.simulation.finish_run();
     }
 }
+
+/// Bug 2368. Busy hosts delay each datagram of the history, whatever the reader's window. The clients of a restarted daemon
+/// arrive over 2 s, and together need all of the cluster's 0.8 MB/s.
+#[test]
+fn replays_on_busy_hosts_are_faster_than_the_expiry() {
+    let mut parameters = build_follower_parameters();
+    parameters.tuning.history_duration = 10 * SECOND;
+    let mut cluster = HistoryCluster::start_workload(parameters, |workload| {
+        (workload.group_count, workload.initial_group_count) = (50, 1);
+        (workload.safe_probability, workload.min_payload_bytes) = (0.005, 1000);
+    });
+    cluster.simulation.get_workload_mut().mean_interval = 2 * MILLISECOND;
+    let delay = Impairment::Delay { probability: 1.0, min: Duration::ZERO, max: 60 * MILLISECOND };
+    cluster.simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("History"), delay)]));
+    cluster.simulation.run_for(3 * SECOND);
+    let host = cluster.list_hosts(Role::Replica)[0];
+    cluster.restart_gracefully(&[host]);
+    let mut replays = Vec::new();
+    for index in 0..50 {
+        replays.push(cluster.start_replay(host, Some(cluster.cursor), &[&format!("g{index}")]));
+        cluster.simulation.run_for(40 * MILLISECOND);
+    }
+    let results = cluster.wait_for_results(&replays);
+    assert!(results.iter().all(|result| result.gap.is_none() && result.message_count > 30), "{results:?}");
+    cluster.simulation.finish_run();
+}

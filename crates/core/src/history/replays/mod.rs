@@ -29,6 +29,10 @@ const MAX_SHARED_FILTER_BYTES: usize = 8 << 10;
 const MAX_FILTER_BYTES: usize = 32 << 10;
 /// One poll delivers pages until they have this size. A scanned message counts 16 bytes.
 const MAX_DELIVERED_BYTES_PER_POLL: usize = 512 << 10;
+/// One round in this many is for the replay that has waited longest.
+const FAIR_ROUND_INTERVAL: u64 = 4;
+/// A round is shortened to this expected size, because one that turns out too large is discarded.
+const MAX_EXPECTED_ROUND_BYTES: f64 = (3 << 20) as f64;
 
 /// Every message of a replay's targets at the positions above `after`, up to and including `through`.
 pub(crate) struct ReplayPage<'a> {
@@ -67,6 +71,8 @@ pub(crate) struct Replays {
     round_number: u64,
     /// The result of the round with `round_number`, until the next one starts.
     messages: Option<Messages>,
+    /// The size of the last result, for each position and each replay.
+    density: f64,
     search: Option<OldestSearch>,
     /// No replay needs a round before this time.
     round_at: Time,
@@ -84,6 +90,7 @@ impl Default for Replays {
             round: None,
             round_number: 0,
             messages: None,
+            density: 0.0,
             search: None,
             round_at: Time::NEVER,
             has_results: false,
@@ -200,14 +207,16 @@ impl Replays {
         }
     }
 
-    /// Returns the replay that has waited longest, so that none with a long span delays the others.
+    /// Returns the replay with the oldest position, which expires first, and shares the rounds of those that it reaches.
+    /// Regularly it returns the one that has waited longest instead, so that none with a long span blocks the others.
     fn select_leader(&mut self, context: &mut Context) -> Option<ClientKey> {
         let get_retry_time = |replay: &Replay| replay.failure.map_or(Time(0), |failure| failure.retry_at);
         let waiting = self.replays.iter().filter(|(_, replay)| replay.needs_round());
         self.round_at = waiting.clone().map(|(_, replay)| get_retry_time(replay)).min().unwrap_or(Time::NEVER);
         context.check_deadline(self.round_at);
         let due = waiting.filter(|(_, replay)| get_retry_time(replay) <= context.now);
-        due.min_by_key(|(_, replay)| (replay.served_number, replay.span.after)).map(|(&client, _)| client)
+        let is_fair = self.round_number.is_multiple_of(FAIR_ROUND_INTERVAL);
+        due.min_by_key(|(_, replay)| (is_fair.then_some(replay.served_number), replay.span.after)).map(|(&key, _)| key)
     }
 
     /// Starts the survey that the replay of `leader` needs, and returns whether that has ended.
@@ -252,6 +261,9 @@ impl Replays {
         let mut clients = vec![leader];
         let others = self.replays.iter().filter(|&(&client, each)| client != leader && each.needs_round());
         clients.extend(others.filter(|(_, each)| each.continues_in(span)).map(|(&client, _)| client));
+        let max_length = (MAX_EXPECTED_ROUND_BYTES / (self.density * clients.len() as f64)) as u64;
+        span.through = span.through.min(after.saturating_add(max_length.max(1)));
+        clients.retain(|client| self.replays[client].continues_in(span));
         // A gap after the leader's end must not fail it.
         let ends = clients.iter().map(|client| self.replays[client].span.through);
         span.through = span.through.min(ends.max().filter(|_| failure.is_none()).unwrap_or(through));
@@ -306,7 +318,10 @@ impl Replays {
             (result, Purpose::Search) => {
                 self.search.iter_mut().for_each(|each| each.record_result(span, result.is_ok()))
             }
-            (Ok(messages), _) => self.messages = Some(messages),
+            (Ok(messages), _) => {
+                let length = (span.through - span.after) as f64 * participants.count().max(1) as f64;
+                (self.density, self.messages) = (messages.frames.len() as f64 / length, Some(messages));
+            }
             (Err(RoundError::TooLarge), _) => {
                 participants.for_each(|(_, replay)| replay.round_length = (span.through - span.after).div_ceil(8))
             }
