@@ -1,10 +1,11 @@
 //! The clients of one host. They submit the schedule's operations, and measure each delivery from its scheduled time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Log, Recorder, SendAttempt};
 use ordercast_core::metrics::DurationRecorder;
+use ordercast_core::status::State;
 use ordercast_core::{ClientKey, Node, Time};
 use ordercast_wire::event::{MESSAGE_FRAME, Message, VIEW_FRAME, View};
 use ordercast_wire::frame::split_frame;
@@ -16,8 +17,12 @@ use super::cpu::Cpu;
 use super::resumption::Resumptions;
 use crate::{HostIndex, get_host_name, parse_host_name};
 
+#[derive(Default)]
 struct Client {
-    /// `None` once the connection has ended. It does not connect again.
+    name: String,
+    /// Its groups according to the schedule, also while it is disconnected.
+    group_indexes: BTreeSet<u32>,
+    /// `None` once the connection has ended. It connects again only after a restart of its daemon.
     handle: Option<ConnectionHandle>,
     send_count: u32,
     /// For each request without a position, whether it is a send.
@@ -60,6 +65,8 @@ pub(super) struct Clients {
     pub totals: ClientTotals,
     pub last_event_at: Time,
     pub resumptions: Resumptions,
+    /// Whether the daemon is stopping, or is a new process without these clients. It then gets no requests.
+    pub are_detached: bool,
     host: HostIndex,
     /// By `ClientKey`. The keys of `resumptions` follow.
     clients: Vec<Client>,
@@ -82,11 +89,16 @@ impl Clients {
         Self { host, recorder: is_recorded.then(Recorder::new), wake_up_count: 1, ..Self::default() }
     }
 
-    pub fn connect_client(&mut self, now: Time, node: &mut Node, client_name: &str) {
-        let connection_id = node.connect_client(self.clients.len(), client_name, true).expect("the daemon is active");
+    pub fn add_client(&mut self, now: Time, node: &mut Node, name: String) {
+        self.clients.push(Client { name, ..Client::default() });
+        self.connect_client(now, node, self.clients.len() - 1);
+    }
+
+    fn connect_client(&mut self, now: Time, node: &mut Node, key: ClientKey) {
+        let Client { name, group_indexes, .. } = std::mem::take(&mut self.clients[key]);
         let options = ConnectionOptions {
-            connection_id,
-            client_name,
+            connection_id: node.connect_client(key, &name, true).expect("the daemon is active"),
+            client_name: &name,
             daemon_name: &get_host_name(self.host),
             receives_own_messages: true,
             is_slow_reader: false,
@@ -94,13 +106,20 @@ impl Clients {
         };
         let handle =
             self.recorder.as_mut().map_or(ConnectionHandle(0), |recorder| recorder.record_open(now.0, options));
-        self.clients.push(Client {
-            handle: Some(handle),
-            send_count: 0,
-            unordered: VecDeque::new(),
-            unconfirmed_bytes: 0,
-            last_wake_up: 0,
-        });
+        self.clients[key] = Client { name, group_indexes, handle: Some(handle), ..Client::default() };
+    }
+
+    /// Connects every client to the restarted daemon, and queues its joins.
+    fn reconnect_clients(&mut self, environment: &Environment, now: Time, node: &mut Node) {
+        self.are_detached = false;
+        for key in 0..self.clients.len() {
+            self.connect_client(now, node, key);
+            let client_index = (key * environment.get_host_count() + self.host) as u32;
+            for &group_index in &self.clients[key].group_indexes {
+                let operation = Operation { time_us: 0, client_index, group_index, kind: OperationKind::Join };
+                self.requests.push_front((now, operation));
+            }
+        }
     }
 
     /// The calls are in the order of `time`.
@@ -115,12 +134,24 @@ impl Clients {
 
     /// Passes the operations that are due to the daemon, and returns their number.
     pub fn submit_requests(&mut self, environment: &Environment, now: Time, node: &mut Node) -> usize {
+        if self.are_detached
+            && node.get_state() == State::Active
+            && node.can_bind_connections()
+            && !node.has_departing_predecessor()
+        {
+            self.reconnect_clients(environment, now, node);
+        }
         let mut request_count = 0;
         while self.get_request_time() <= now
             && let Some((scheduled_at, operation)) = self.requests.pop_front()
         {
             let key = operation.client_index as usize / environment.get_host_count();
-            let Some(handle) = self.clients[key].handle else { continue };
+            match operation.kind {
+                OperationKind::Join => _ = self.clients[key].group_indexes.insert(operation.group_index),
+                OperationKind::Leave => _ = self.clients[key].group_indexes.remove(&operation.group_index),
+                OperationKind::Send(_) => {}
+            }
+            let Some(handle) = self.clients[key].handle.filter(|_| !self.are_detached) else { continue };
             request_count += 1;
             let group = environment.group_names[operation.group_index as usize].as_str();
             let (request, record_request): (_, fn(&mut _, _, _, &_)) = match operation.kind {

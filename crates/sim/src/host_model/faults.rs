@@ -57,11 +57,7 @@ impl<'a> Faults<'a> {
     pub fn new(workload: &'a Workload) -> Result<Self> {
         let pending = VecDeque::from(workload.expand_faults());
         for Fault { action, .. } in &pending {
-            let is_supported = matches!(action, Action::Pause | Action::Kill | Action::Partition | Action::Loss);
-            ensure!(
-                is_supported,
-                "a fault's action is {action:?}, but the model has only pause, kill, partition and loss"
-            );
+            ensure!(*action != Action::KillClients, "a fault's action is {action:?}, which the model does not have");
         }
         let rng = create_rng(workload.seed, Stream::FaultTargets);
         Ok(Self { workload, pending, records: Vec::new(), rng, descriptions: Vec::new() })
@@ -100,6 +96,7 @@ impl<'a> Faults<'a> {
         match fault.action {
             Action::Pause => hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = Time::NEVER),
             Action::Kill => hosts.iter().for_each(|&host| cluster.hosts[host].kill_daemon(cluster.now)),
+            Action::Stop => hosts.iter().for_each(|&host| cluster.hosts[host].begin_stop()),
             _ => cluster.environment.loss_rules.push(LossRule {
                 fault_index: self.records.len(),
                 hosts: hosts.clone(),
@@ -125,7 +122,13 @@ impl<'a> Faults<'a> {
             self.descriptions.push(format!("end of {:?}", record.fault.action));
             match record.fault.action {
                 Action::Pause => record.hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = now),
-                Action::Kill => record.hosts.iter().for_each(|&host| cluster.hosts[host].start_daemon(now)),
+                Action::Kill | Action::Stop => record.hosts.iter().for_each(|&host| {
+                    // A stop that has not ended is cut short, as by a service manager.
+                    if cluster.hosts[host].daemon.is_some() {
+                        cluster.hosts[host].kill_daemon(now);
+                    }
+                    cluster.hosts[host].start_daemon(now);
+                }),
                 _ => cluster.environment.loss_rules.retain(|rule| rule.fault_index != index),
             }
         }
@@ -137,6 +140,7 @@ impl<'a> Faults<'a> {
             kind: match record.fault.action {
                 Action::Pause => FaultKind::Pause,
                 Action::Kill => FaultKind::Kill,
+                Action::Stop => FaultKind::Stop,
                 _ => FaultKind::Degraded,
             },
             daemon_names: record.hosts.iter().copied().map(get_host_name).collect(),

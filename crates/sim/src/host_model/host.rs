@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_checker::End;
 use ordercast_core::metrics::{PathRecorder, PathTotals};
-use ordercast_core::status::{Counters, Role};
+use ordercast_core::status::{Counters, Role, State};
 use ordercast_core::{Config, Time};
 
 use super::clients::Clients;
@@ -69,6 +69,12 @@ impl Host {
         self.config.tuning.inherited_presence = self.daemon.take().and_then(|daemon| daemon.node.get_presence());
         self.interval_start = None;
         self.clients.end_all_clients(now, End::ConnectionLost);
+        self.clients.are_detached = true;
+    }
+
+    pub fn begin_stop(&mut self) {
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.begin_stop());
+        self.clients.are_detached = true;
     }
 
     pub fn get_role(&self) -> Option<Role> {
@@ -121,7 +127,11 @@ impl Host {
             cost_ns: environment.profile.daemon.iteration_ns,
             sent_packet_count: 0,
         };
-        self.daemon.as_mut().expect("a ready thread has a process").run_iteration(&mut output);
+        let daemon = self.daemon.as_mut().expect("a ready thread has a process");
+        daemon.run_iteration(&mut output);
+        if daemon.node.get_state() == State::Stopped {
+            self.kill_daemon(now);
+        }
     }
 
     pub fn begin_interval(&mut self) {

@@ -206,7 +206,7 @@ impl<'a> Run<'a> {
             let node = &mut host.daemon.as_mut().expect("no fault has started").node;
             node.set_time(now);
             for client_index in workload.list_client_indices(index) {
-                host.clients.connect_client(now, node, &format!("c{client_index}"));
+                host.clients.add_client(now, node, format!("c{client_index}"));
             }
         }
         for (group_index, group) in (0..).zip(&plan.groups) {
