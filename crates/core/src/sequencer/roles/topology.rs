@@ -241,10 +241,12 @@ impl Sequencer {
         let is_nearly_even = !self.replicas.followers.is_empty()
             && (self.has_client_groups() || excess_counts.sum::<usize>() <= max_share);
         for upstream in &mut upstreams {
-            // The first to move are those whose domain has another upstream.
+            // The first to move are those whose domain has another upstream. The last is the one for which safe messages
+            // wait longest: it may have failed, and a move would restart the measurement of its silence.
             upstream.leaves.sort_by_key(|&slot| {
                 let domain = &self.get_daemon(slot).identity.failure_domain;
-                (!is_fixed(&slot), *domain != upstream.failure_domain, ring_domains.contains(domain))
+                let acked_position = self.safe.get_awaited_positions().map(|_| self.acked_positions[usize::from(slot)]);
+                (!is_fixed(&slot), *domain != upstream.failure_domain, ring_domains.contains(domain), acked_position)
             });
             let max_count = if is_nearly_even { upstream.max_kept_count } else { upstream.max_leaf_count };
             let kept_count = max_count.max(upstream.leaves.partition_point(is_fixed)).min(upstream.leaves.len());
