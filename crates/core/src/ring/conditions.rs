@@ -51,8 +51,10 @@ impl RingConditions {
         opened_at: Time,
         is_suspect: bool,
     ) -> Duration {
-        // A daemon that is late itself is the likelier cause, and will probably lose its role first.
-        let limit = self.silence_limit * if self.is_link_late { LATE_LINK_FACTOR } else { 1 };
+        // A daemon that is late itself is the likelier cause, and will probably lose its role first, unless others answer it.
+        let contact_time = context.measure_contact_time(channel.heard_at.unwrap_or(opened_at));
+        let is_own_fault = self.is_link_late && contact_time <= self.silence_limit;
+        let limit = self.silence_limit * if is_own_fault { LATE_LINK_FACTOR } else { 1 };
         // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
         let is_path_new =
             channel.heard_at.is_none() || context.now - opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);

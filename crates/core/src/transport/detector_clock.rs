@@ -8,9 +8,12 @@
 //! Timers that decide something are therefore read just after [`DetectorClock::record_visit`].
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
+use crate::format::timeouts::Timeouts;
+use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 /// At the default `suspicion_timeout`, these span at least 200 s. A timer that is older counts the earlier stalls.
@@ -31,6 +34,8 @@ pub(crate) struct DetectorClock {
     /// The duration of all stalls, and the end of the last one.
     total: Duration,
     stall_ended_at: Time,
+    /// The latest period in which this upstream has had prompt answers from some leaf or follower that it serves.
+    contact_period: Range<Time>,
 }
 
 impl DetectorClock {
@@ -76,6 +81,32 @@ impl Context<'_> {
     #[inline]
     pub fn measure_detector_time(&self, start: Time) -> Duration {
         self.detector_clock.measure_interval(start, self.now)
+    }
+
+    /// Extends the contact period with the `channel` of a daemon that this upstream is serving.
+    pub fn record_contact(&mut self, channel: &Channel) {
+        let Some(heard_at) = channel.heard_at else { return };
+        let answered_at = channel.sender.get_unanswered_since().map_or(heard_at, |since| since.min(heard_at));
+        let max_gap = self.get_duration(Timeouts::MIN_RING_STALL);
+        let period = &mut self.detector_clock.contact_period;
+        if answered_at - period.end > max_gap {
+            period.start = answered_at;
+        }
+        period.end = period.end.max(answered_at);
+    }
+
+    /// Returns for how long after `start` other daemons have kept answering this upstream.
+    pub fn measure_contact_time(&self, start: Time) -> Duration {
+        let period = &self.detector_clock.contact_period;
+        period.end - start.max(period.start)
+    }
+
+    /// Returns the duration of a daemon's silence since `start`. A stall counts while other daemons have answered, because
+    /// this upstream was not cut off then. The silence must also outlast the stall, which may have had the same cause.
+    pub fn measure_silence(&self, start: Time) -> Duration {
+        let detector_time = self.measure_detector_time(start);
+        let has_outlasted_stall = detector_time > self.get_duration(Timeouts::MIN_RING_STALL);
+        detector_time.max(self.measure_contact_time(start) * u32::from(has_outlasted_stall))
     }
 }
 

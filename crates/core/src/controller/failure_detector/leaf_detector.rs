@@ -104,6 +104,7 @@ impl LeafFailureDetector {
         }
         self.lag_tracker.update_lags(context, sequencer, streams);
         for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
+            context.record_contact(&stream.channel);
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.delivery_state.is_behind()
                 || stream

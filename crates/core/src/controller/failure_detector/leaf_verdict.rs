@@ -127,7 +127,7 @@ fn measure_silence(context: &Context, stream: &mut DaemonStream, is_link_busy: b
     let mut silence = stream.get_silence(context).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
     if let Some(since) = stream.channel.sender.get_unanswered_since() {
         let since = if is_link_busy { since.max(heard_at.unwrap_or_default()) } else { since };
-        silence = silence.max(context.measure_detector_time(since));
+        silence = silence.max(context.measure_silence(since));
     }
     stream.silence_history.record_sample(context, heard_at, silence);
     silence

@@ -113,6 +113,7 @@ impl FollowerFeed {
         (applied_seq, verified_seq): (u64, u64),
         status: &FeedStatus,
     ) {
+        context.record_contact(&self.channel);
         if self.sent_epoch < ring.config.epoch {
             self.sent_epoch = ring.config.epoch;
             write_message(self.channel.sender.get_tail(), &DownMessage::Config(ring.config.clone()));
@@ -187,8 +188,8 @@ impl FollowerFeed {
 
     /// How long the follower has left data unanswered. A status is always due soon.
     fn measure_silence(&self, context: &Context, is_link_busy: bool) -> Duration {
-        let unanswered_time = self.get_age(context, self.channel.sender.get_unanswered_since().or(Some(context.now)));
-        let silence = unanswered_time.min(self.get_age(context, self.channel.heard_at));
+        let unanswered_time = context.measure_silence(self.channel.sender.get_unanswered_since().unwrap_or(context.now));
+        let silence = unanswered_time.min(context.measure_silence(self.channel.heard_at.unwrap_or(self.opened_at)));
         // A daemon that answers but has never reported may only lack the state of a replica.
         if self.reported_at.is_none() || is_link_busy {
             return silence;

@@ -302,7 +302,7 @@ impl DaemonStream {
     }
 
     pub fn get_silence(&self, context: &Context) -> Duration {
-        context.measure_detector_time(self.channel.heard_at.unwrap_or(self.opened_at))
+        context.measure_silence(self.channel.heard_at.unwrap_or(self.opened_at))
     }
 
     /// Whether the daemon has acknowledged everything but the items of the last `max_lag`. A new stream's old items
