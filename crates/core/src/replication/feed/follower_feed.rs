@@ -188,7 +188,8 @@ impl FollowerFeed {
 
     /// How long the follower has left data unanswered. A status is always due soon.
     fn measure_silence(&self, context: &Context, is_link_busy: bool) -> Duration {
-        let unanswered_time = context.measure_silence(self.channel.sender.get_unanswered_since().unwrap_or(context.now));
+        let unanswered_time =
+            context.measure_silence(self.channel.sender.get_unanswered_since().unwrap_or(context.now));
         let silence = unanswered_time.min(context.measure_silence(self.channel.heard_at.unwrap_or(self.opened_at)));
         // A daemon that answers but has never reported may only lack the state of a replica.
         if self.reported_at.is_none() || is_link_busy {

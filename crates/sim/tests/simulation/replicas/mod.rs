@@ -19,5 +19,6 @@ mod resubmission;
 mod retention;
 mod setup;
 mod shortcuts;
+mod silent_leaves;
 mod snapshots;
 mod subscriptions;
