@@ -14,7 +14,8 @@ target/simulation/examples/load --few-groups --weak-uplinks 0.25 --warmup-s 0 --
 | `measured`, 2, a83a7a23 | Not in 6 s | 102,000 | 3.6 | 4 |
 | `measured`, 1, 4f314a54 | Not in 6 s | 109,000 in a whole second | Over 1.2 | 2 |
 
-No real hosts were shaped. There is no test, because a run takes about 4 core-minutes.
+No real hosts were shaped. The expected failure `modeled_faults::cluster_recovers_from_a_quarter_of_weak_uplinks_within_5_s` has 48 hosts.
+It needs healthy links with little headroom: with links of 2 Gbit/s, all of 12 runs with a ring of 5 had drained within 4 s.
 
 **Cause.** Only a role shows that an uplink is weak, so a quarter of the successors are weak too, and members are replaced one after another at intervals of about 1 s. The ordering takes over 290 ms meanwhile.
 By reading, each reformation also ends the transfers to new followers, and the limit of a sixth then keeps the remaining slow followers in their roles. Whether the difference between the builds is chance was not traced.
@@ -25,5 +26,18 @@ Two rules let a few lagging daemons slow all senders in these runs.
 | --- | --- | --- |
 | The memory for active daemons | `retained_items` held for 5% of one run | [Fixed](faults-at-full-load.md#memory). The table precedes that fix |
 | A stream with a full window counts as a flood's recipient | In the half second of 45,000, `cluster_backlog` held while one replica had `stream_backlog`. Its own uplink was the likely cause | Open. A flood makes its recipient's upstream late too, so that does not tell the two apart |
+
+A trace of the scores in `measured` with seed 1 showed why the members take so long.
+
+- The median score is 6 to 8 ms, so the cluster counts as saturated, and a member that sends the median rate is excused up to about 41 ms. The ring's flow control holds a weak member's queue at 25 to 40 ms.
+- Four members are replaced in turn. Each reformation discards all ping samples and ends the transfers, so the followers fell from 91 to 76.
+
+| Attempt, one run each | Thousands of sends/s in each half second from 3 s | Result |
+| --- | --- | --- |
+| No excuse for a replica above three medians, unless it sends 1.5 times the median rate | 107, 130, 209, 145, 140, 214 | The first member leaves at 2.4 instead of 3.1 s |
+| All late members leave together, and followers keep their samples in a planned reformation | 115, 150, 146, 138, 129 | No gain: the other weak members are still below the threshold |
+| Both | 130, 120, 230, 177, 166 | The last weak member leaves at 4.7 s. Messages still wait for 3.4 s |
+
+None was kept. On real hosts with steal time the median is as high, and the excuse probably prevents reformations without a fault there.
 
 **Not tried.** A relay as a member's first successor, because it has shown the higher rate. Transfers that outlast a reformation.

@@ -34,6 +34,28 @@ Each row adds to the previous one. All have that partition, for 1.2 s, with one 
 - **Returning leaves.** After 1 s, a leaf asks to be served by any replica that hears it, and it always asks a ring member. So all returning leaves caught up on members, which have no payloads, and stayed there. The median ordering delay tripled.
   A member now takes a leaf only after two other moves.
 
+## Leaves that fail beside a replica
+
+On `contended`, a leaf's silence limit is about 220 ms, and every safe message waits for the last suspension. Traces of each verdict in partitions of ten daemons showed three causes of a late one.
+
+| Cause | Delay | Change | Gain by itself |
+| --- | --- | --- | --- |
+| The detector clock omitted the stall of the ring, or of a relay's followers, so the silence limit began only at its end | 150 to 320 ms | A stall counts while other served daemons keep answering. The silence must outlast it by 50 ms | Seed 3 went from 771 to 669 ms, with a first version for leaves only |
+| The upstream's own pings were late during the backlog, which quadrupled the limit | 410 ms | That applies only while no other daemon answers | From 407 to under 200 ms in the scripted test |
+| The failed follower's replacement took over a failed leaf, whose silence began again with the limit of a new path | 270 ms | An upstream keeps the leaf with the lowest acknowledgement longest | The partition that showed it went from 924 to 643 ms, in a shorter run with the same targets |
+
+| Seed, and the replicas among the ten | With only the last change | With all |
+| --- | --- | --- |
+| 1: a follower and a relay | 602 / 643 | 471 / 498 |
+| 2: none | 529 / 540 | 413 / 437 |
+| 3: a follower and a member | 739 / 771 | 535 / 559 |
+| 4: a member and a relay | Over 1,116 | 1,190 / 1,196 |
+
+These runs precede the followers' jitter margin, and none was repeated on real hosts. In seed 4, a stall of the leader had raised the token timeout to 320 ms. The relay's followers were then 520 ms behind,
+and applied only 1.6 times the usual rate. One of their leaves had failed too, and was judged only after that.
+
+**Wrong guess:** that a leaf which lacks the oldest unreleased safe message is the one to keep. That message waits for the first daemon to fail, and the others may have acknowledged it.
+
 ## A third of the hosts
 
 | Preset and fault, with labels | During the fault | After it |

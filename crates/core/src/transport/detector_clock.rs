@@ -4,6 +4,8 @@
 //! have an acknowledgement ordered, and this daemon may be the one that is cut off. [`Context::now`] already omits the
 //! process's pauses, so a timer stores a plain [`Time`], and this clock subtracts the stalls since then.
 //!
+//! A silence is the exception: see [`Context::measure_silence`].
+//!
 //! Invariant: `stalls` are disjoint and in order. A stall is known only at its end, so the one in progress still counts.
 //! Timers that decide something are therefore read just after [`DetectorClock::record_visit`].
 

@@ -35,6 +35,7 @@ mod mass_changes;
 mod member_blame;
 mod member_replacement;
 mod membership_failures;
+mod modeled_faults;
 mod network_failures;
 mod omitted_pauses;
 mod open_bugs;

@@ -4,28 +4,38 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ordercast_core::status::Role;
-use ordercast_sim::{Cluster, Fault, Filter, HostIndex, LinkRule, WorkloadParameters};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, LinkRule, Simulation, WorkloadParameters};
 
-use super::setup::{REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, build_delay};
-use crate::support::{BLOCKED, MILLISECOND, SECOND};
+use super::setup::{COMMIT_COPIES, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, build_delay};
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
 
-fn start_loaded_cluster() -> ReplicaCluster {
-    let mut cluster = ReplicaCluster::start_default();
-    let workload =
-        WorkloadParameters { mean_interval: MILLISECOND / 5, safe_probability: 0.2, ..WorkloadParameters::new(24) };
+fn start_loaded_cluster(host_count: usize) -> ReplicaCluster {
+    let mut parameters = build_ring_parameters(host_count, 3);
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (COMMIT_COPIES, Some(REPLICA_COUNT));
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let workload = WorkloadParameters {
+        mean_interval: MILLISECOND / 5,
+        safe_probability: 0.2,
+        ..WorkloadParameters::new(host_count)
+    };
     cluster.simulation.start_workload(workload);
     cluster.run_for(200 * MILLISECOND);
     cluster
 }
 
-/// Returns the first leaf of each upstream that has several, with that upstream. `excluded_hosts` have failed.
-fn list_sharing_leaves(cluster: &Cluster, excluded_hosts: &[HostIndex]) -> Vec<(HostIndex, HostIndex)> {
+/// Returns the leaves of each upstream. `excluded_hosts` have failed.
+fn group_leaves(cluster: &Cluster, excluded_hosts: &[HostIndex]) -> BTreeMap<HostIndex, Vec<HostIndex>> {
     let mut leaves_by_upstream = BTreeMap::<_, Vec<_>>::new();
     for leaf in cluster.list_hosts_with_role(Role::Leaf).into_iter().filter(|leaf| !excluded_hosts.contains(leaf)) {
         leaves_by_upstream.entry(cluster.get_upstream(leaf).unwrap()).or_default().push(leaf);
     }
-    let shared = leaves_by_upstream.into_iter().filter(|(_, leaves)| leaves.len() > 1);
-    shared.map(|(upstream, leaves)| (leaves[0], upstream)).collect()
+    leaves_by_upstream
+}
+
+/// Returns a leaf whose upstream has another one, and that upstream.
+fn find_sharing_leaf(cluster: &ReplicaCluster) -> (HostIndex, HostIndex) {
+    let mut upstreams = group_leaves(&cluster.simulation.cluster, &[]).into_iter();
+    upstreams.find(|(_, leaves)| leaves.len() > 1).map(|(upstream, leaves)| (leaves[0], upstream)).unwrap()
 }
 
 fn wait_until_suspended(cluster: &mut ReplicaCluster, observer: HostIndex, suspended_count: usize) -> Duration {
@@ -37,8 +47,8 @@ fn wait_until_suspended(cluster: &mut ReplicaCluster, observer: HostIndex, suspe
 
 #[test]
 fn leaf_that_fails_with_a_member_is_suspended_within_the_silence_limit_after_it() {
-    let mut cluster = start_loaded_cluster();
-    let (leaf, upstream) = list_sharing_leaves(&cluster.simulation.cluster, &[])[0];
+    let mut cluster = start_loaded_cluster(24);
+    let (leaf, upstream) = find_sharing_leaf(&cluster);
     let feeder = cluster.simulation.cluster.list_feeders()[&upstream];
     let member = *cluster.ring.iter().rfind(|&&member| member != feeder).unwrap();
     cluster.inject_fault(Fault::Partition(vec![leaf, member]));
@@ -50,9 +60,9 @@ fn leaf_that_fails_with_a_member_is_suspended_within_the_silence_limit_after_it(
 
 #[test]
 fn upstream_that_is_cut_off_during_a_reformation_suspends_no_leaf() {
-    for outage_ms in [40, 60, 80, 100, 120] {
-        let mut cluster = start_loaded_cluster();
-        let (leaf, upstream) = list_sharing_leaves(&cluster.simulation.cluster, &[])[0];
+    for outage_ms in [80, 120, 135, 150, 170] {
+        let mut cluster = start_loaded_cluster(24);
+        let (leaf, upstream) = find_sharing_leaf(&cluster);
         let feeder = cluster.simulation.cluster.list_feeders()[&upstream];
         let member = *cluster.ring.iter().rfind(|&&member| member != feeder).unwrap();
         cluster.inject_fault(Fault::Partition(vec![member]));
@@ -66,8 +76,8 @@ fn upstream_that_is_cut_off_during_a_reformation_suspends_no_leaf() {
 
 #[test]
 fn late_pings_do_not_postpone_a_suspension_while_another_leaf_answers() {
-    let mut cluster = start_loaded_cluster();
-    let (leaf, _) = list_sharing_leaves(&cluster.simulation.cluster, &[])[0];
+    let mut cluster = start_loaded_cluster(24);
+    let (leaf, _) = find_sharing_leaf(&cluster);
     cluster.impair_links(LinkRule::impair_all(Filter::Kind("Ping"), build_delay(15 * MILLISECOND)));
     cluster.run_for(200 * MILLISECOND);
     cluster.inject_fault(Fault::Partition(vec![leaf]));
@@ -77,16 +87,16 @@ fn late_pings_do_not_postpone_a_suspension_while_another_leaf_answers() {
     cluster.finish_run().assert_only_affected(&[leaf]);
 }
 
-/// A move would restart the measurement of its silence.
-#[test]
-fn leaf_that_delays_safe_messages_keeps_its_upstream_when_followers_are_added() {
-    let mut cluster = start_loaded_cluster();
+/// Delays the leaf at `leaf_index` of each upstream that has several, while the replacements of three followers are added.
+fn assert_late_leaves_stay(leaf_index: usize) {
+    let mut cluster = start_loaded_cluster(39);
     let transfer_loss = cluster.impair_links(LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED));
-    let crashed = cluster.followers[..3].to_vec();
-    cluster.inject_fault(Fault::Crash(crashed.clone()));
+    let paused = cluster.followers[..3].to_vec();
+    cluster.inject_fault(Fault::Pause(paused.clone()));
     cluster.run_for(SUSPENSION_TIME);
-    let leaves = list_sharing_leaves(&cluster.simulation.cluster, &crashed);
-    let late_hosts = Vec::from_iter(leaves.iter().map(|&(leaf, _)| leaf));
+    let mut previous = group_leaves(&cluster.simulation.cluster, &paused);
+    previous.retain(|_, leaves| leaves.len() > 1);
+    let late_hosts = Vec::from_iter(previous.values().map(|leaves| leaves[leaf_index % leaves.len()]));
     cluster.impair_links(LinkRule::impair_outbound(&late_hosts, Filter::All, build_delay(15 * MILLISECOND)));
     cluster.run_for(50 * MILLISECOND);
     cluster.heal_fault(transfer_loss);
@@ -95,9 +105,20 @@ fn leaf_that_delays_safe_messages_keeps_its_upstream_when_followers_are_added() 
         cluster.get_status(observer).replica_count == REPLICA_COUNT
     });
     cluster.run_for(50 * MILLISECOND);
-    let remaining = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
-    for (leaf, upstream) in leaves.into_iter().filter(|(leaf, _)| remaining.contains(leaf)) {
-        assert_eq!(cluster.simulation.cluster.get_upstream(leaf), Some(upstream), "d{leaf} has moved");
-    }
-    cluster.finish_run().assert_only_affected(&crashed);
+    let mut moved = Vec::from_iter(group_leaves(&cluster.simulation.cluster, &paused).into_iter().flat_map(
+        |(upstream, mut leaves)| {
+            leaves.retain(|leaf| previous.iter().any(|(&other, leaves)| other != upstream && leaves.contains(leaf)));
+            leaves
+        },
+    ));
+    assert!(!moved.is_empty(), "no leaf has moved: previous = {previous:?}");
+    moved.retain(|leaf| late_hosts.contains(leaf));
+    assert_eq!(moved, [], "these late leaves have moved");
+    cluster.finish_run().assert_only_affected(&paused);
+}
+
+/// A move would restart the measurement of its silence.
+#[test]
+fn leaf_that_delays_safe_messages_keeps_its_upstream_when_followers_are_added() {
+    (0..3).for_each(assert_late_leaves_stay);
 }
