@@ -54,7 +54,7 @@ fn clients_of_a_restarted_daemon_rejoin_and_send_again() {
             run_on_one_thread(&LoadOptions { is_checked: true, drain_timeout: Duration::from_secs(5), ..options });
         assert!(report.event_counts.contains_key(event), "{action}: {report}");
         assert_eq!(report.disconnect_count, 20, "{action}: {report}");
-        // Without the clients of two hosts, 4% of the sends would be missing from 0.1 s on, and 7% of the deliveries.
+        // The two hosts have 4% of the recipients, and are absent for about 60% of the run.
         let missing_share = 1.0 - report.delivery_count as f64 / report.expected_delivery_count as f64;
         assert!(missing_share < 0.03, "{action}: {report}");
     }
