@@ -1,12 +1,16 @@
 import json
+import os
+import signal
 import subprocess
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from implementations import FEATURES, IMPLEMENTATION_FEATURES, MANIFESTS, build_driver
+from samples import SAMPLES
 from support import Client, Cluster, Replica
 
 DIRECTORY = Path(__file__).parent
@@ -35,13 +39,18 @@ def pytest_terminal_summary(terminalreporter):
 
 
 @pytest.fixture(scope="session")
-def executables():
-    """Builds the daemon, the Rust driver and the Rust dispatch table, and returns their paths by name."""
+def artifacts():
+    """Builds the daemon, the Rust driver and the Rust dispatch table, and returns Cargo's message for each artifact."""
     # Another selection of packages or features would compile everything again after `cargo test --all-features`.
     targets = ["--all-features", "--bin", "ordercast", "--example", "conformance_driver", "--example", "dispatch_table"]
     command = ["cargo", "build", "--message-format", "json-render-diagnostics", *targets]
     lines = subprocess.run(command, cwd=DIRECTORY.parents[1], stdout=subprocess.PIPE, check=True).stdout.splitlines()
-    return {entry["target"]["name"]: entry["executable"] for entry in map(json.loads, lines) if entry.get("executable")}
+    return [entry for entry in map(json.loads, lines) if entry["reason"] == "compiler-artifact"]
+
+
+@pytest.fixture(scope="session")
+def executables(artifacts):
+    return {entry["target"]["name"]: entry["executable"] for entry in artifacts if entry["executable"]}
 
 
 @pytest.fixture
@@ -122,3 +131,53 @@ def start_replica(executables, request):
     yield start_process
     for replica in replicas:
         replica.kill_process()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+@pytest.fixture
+def samples(request):
+    """The blocks of the manual that name this test."""
+    return [sample for sample in SAMPLES if sample.runner_name == request.node.originalname]
+
+
+@pytest.fixture
+def start_sample(artifacts, executables, tmp_path):
+    """Returns a function that starts a sample, by default on the first daemon of `cluster`.
+
+    The process's attribute `output` is the path of its standard output.
+    """
+    processes = []
+
+    def build_command(sample):
+        if sample.language != "rust":
+            return [*{"python": [sys.executable, "-c"], "sh": ["sh", "-ec"]}[sample.language], sample.code]
+        paths = (Path(path) for entry in artifacts for path in entry["filenames"])
+        library = next(path for path in paths if path.match("libordercast-*.rlib"))
+        executable = tmp_path / f"sample-{len(processes)}"
+        options = ["--edition=2024", "--deny=warnings", f"--extern=ordercast={library}", "-L", library.parent]
+        subprocess.run(["rustc", *options, "-o", executable, "-"], input=sample.code, text=True, check=True)
+        return [executable]
+
+    def start_process(sample, *arguments, cluster=None, prefix=()):
+        path = f"{Path(executables['ordercast']).parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
+        environment = {**os.environ, "PATH": path, "PYTHONUNBUFFERED": "1"}
+        if cluster:
+            environment["ORDERCAST_SOCKET"] = cluster.socket_paths[0]
+        command = [*prefix, *build_command(sample), *arguments]
+        output_path = tmp_path / f"output-{len(processes)}"
+        with output_path.open("a") as output:
+            process = subprocess.Popen(command, cwd=tmp_path, env=environment, stdout=output, start_new_session=True)
+        process.output = output_path
+        processes.append(process)
+        return process
+
+    yield start_process
+    for process in processes:
+        # The process group includes a shell's background jobs.
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()

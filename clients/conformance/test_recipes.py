@@ -1,48 +1,20 @@
 """Runs the programs of docs/recipes.md while they and their daemon crash."""
 
 import json
-import os
-import re
 import sqlite3
 import subprocess
-import sys
 from contextlib import closing, suppress
-from pathlib import Path
 
 import ordercast
 import pytest
 
 from support import TIMEOUT, wait_until
 
-MANUAL = (Path(__file__).parents[2] / "docs/recipes.md").read_text()
-
 
 @pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(3)
-
-
-@pytest.fixture
-def start_recipe(cluster, executables, tmp_path):
-    """Returns a function that starts a code block of a section on the first daemon. `output` has its output's path."""
-    processes = []
-
-    def start_process(heading, *arguments, block_index=0):
-        section = MANUAL.split(f"\n## {heading}\n")[1]
-        language, code = re.findall(r"```(\w+)\n(.*?)```", section, re.DOTALL)[block_index]
-        path = f"{Path(executables['ordercast']).parent}:{os.environ['PATH']}"
-        environment = {**os.environ, "ORDERCAST_SOCKET": cluster.socket_paths[0], "PATH": path}
-        output_path = tmp_path / f"output-{len(processes)}"
-        with output_path.open("w") as output:
-            command = [sys.executable if language == "python" else "sh", "-c", code, *arguments]
-            processes.append(subprocess.Popen(command, cwd=tmp_path, env=environment, stdout=output))
-        processes[-1].output = output_path
-        return processes[-1]
-
-    yield start_process
-    for process in processes:
-        process.kill()
-        process.wait()
+def start_recipe(cluster, samples, start_sample):
+    """Returns a function that starts one of the test's samples on the first daemon."""
+    return lambda *arguments, sample_index=0: start_sample(samples[sample_index], *arguments, cluster=cluster)
 
 
 def send_numbers(cluster, format_group, numbers):
@@ -81,7 +53,7 @@ def test_service_applies_each_update_once(cluster, start_recipe, tmp_path):
 
     check_crashes(
         cluster,
-        lambda: start_recipe("A service that survives its own deploy"),
+        start_recipe,
         lambda _: "depot/7",
         has_joined,
         lambda: [int(payload) for (payload,) in query_rows("SELECT payload FROM updates ORDER BY rowid")],
@@ -95,7 +67,7 @@ def test_audit_log_has_each_message_once(cluster, start_recipe, tmp_path):
 
     check_crashes(
         cluster,
-        lambda: start_recipe("An audit log"),
+        start_recipe,
         lambda number: f"truck/{number}",
         lambda: read_events("subscribed"),
         lambda: [int(event["payload"]) for event in read_events("message")],
@@ -104,14 +76,14 @@ def test_audit_log_has_each_message_once(cluster, start_recipe, tmp_path):
 
 def test_dashboard_first_draws_the_latest_state(cluster, start_recipe):
     send_numbers(cluster, lambda number: f"truck/{number % 2}", range(10))
-    output = start_recipe("A late dashboard").output
+    output = start_recipe().output
     assert wait_until(lambda: output.read_text().split("\n")[:-1])[0] == "[('truck/0', b'8'), ('truck/1', b'9')]"
     send_numbers(cluster, lambda _: "truck/0", [10])
     wait_until(lambda: "[('truck/0', b'10'), ('truck/1', b'9')]" in output.read_text())
 
 
 def test_pool_has_one_result_for_each_job(cluster, start_recipe):
-    workers = [start_recipe("A pool of workers", str(index), "3") for index in range(3)]
+    workers = [start_recipe(str(index), "3") for index in range(3)]
     wait_until(lambda: all(worker.output.read_text() for worker in workers))
     with ordercast.connect(cluster.socket_paths[2]) as collector:
         collector.join("results")
@@ -128,10 +100,10 @@ def test_pool_has_one_result_for_each_job(cluster, start_recipe):
 
 
 def test_request_gets_its_reply(cluster, start_recipe):
-    server = start_recipe("A request with a reply")
+    server = start_recipe()
     wait_until(server.output.read_text)
     cluster.kill_daemon(0)
-    client = start_recipe("A request with a reply", block_index=1)
+    client = start_recipe(sample_index=1)
     cluster.restart_daemon(0)
     assert client.wait(TIMEOUT) == 0
     assert client.output.read_text() == "42\n"
