@@ -69,6 +69,13 @@ The daemon's context switches fell from 4,850 to 2,230 per second. The earlier 0
 A flood of large messages also started them, and then more than doubled the others' p99. The samples now omit one wake-up interval, and that is the part of the base interval above 1 ms, up to 1 ms. The table above predates this rule.
 With it, `cloud` hosts have 24 / 43 ms for agreed and 49 / 74 for safe messages at 300,000 sends/s, in one run of 3 s with all groups. A run of 0.4 s with another seed had 29 / 48.
 
+## A ring member's pushes
+
+A member pushed one column of its own clients' payloads. It has so few that nearly each push was a batch, while its backups are a whole group of followers, which push to every column anyway. So it now takes only a column that they leave free.
+
+In one run of `contended` at 150,000 sends/s, a member's batches on links fell from 774 to 440 per second. Those had carried acknowledgements, so its total fell only from 4,902 to 4,658. A follower's stayed at 4,240.
+The p99 went from 89 / 163 to 85 / 148 ms, agreed / safe, which is within the noise.
+
 ## Not built, or not kept
 
 | Option | Why not |
