@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses. It describes the code at the time of that decision, and [Architecture](../docs/architecture.md) describes the present code.
+Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses. It describes the code at the time of that decision, and [Architecture](../docs/internals/architecture.md) describes the present code.
 For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lease.md) and [Where the time goes](where-the-time-goes.md). The [superseded designs](#superseded-designs) and the [bugs](#bugs) are at the end.
 
 ## Ring and log

@@ -25,7 +25,7 @@ unless A has first waited for B, with every agreed message behind m. The argumen
 | The founder computes a cut from its founding votes | Changes `Probe` | No. Restarted daemons found with the first survivor that times out, so all other survivors would miss the vote |
 | **The next generation's sequencer computes it from the admissions** | One item for each change of the active daemons. A notice with a tail is 1.3 to 1.6 s later | Chosen. Discovery is unchanged, the log is the consensus, and a late daemon still gets the cut |
 
-The last two deliver the tail behind a marker, as Totem does in its transitional configuration. [The architecture](../docs/architecture.md#tail-of-a-lost-generation) has the rules.
+The last two deliver the tail behind a marker, as Totem does in its transitional configuration. [The architecture](../docs/internals/architecture.md#tail-of-a-lost-generation) has the rules.
 
 ## Details that the design went through
 

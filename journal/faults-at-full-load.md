@@ -3,7 +3,7 @@
 ## Problem
 
 The first run of `torvane-faults.toml` at 150,000 sends/s on 400 hosts refused nothing, and one daemon's failure delayed others by 0.4 to 0.6 s. But a partition of ten daemons delayed them by 1.2 s,
-the waits exceeded 1 s until 5 s after its end, and a healthy follower was demoted as lagging. The [host model](../docs/host-model.md) `measured` showed the same with `--timeline`, and traces then gave the causes.
+the waits exceeded 1 s until 5 s after its end, and a healthy follower was demoted as lagging. The [host model](../docs/internals/host-model.md) `measured` showed the same with `--timeline`, and traces then gave the causes.
 
 ## Phases of a wait
 

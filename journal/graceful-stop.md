@@ -19,7 +19,7 @@ The second one reported each stop to the sequencer, which fixed that. But it had
 | Count stopped daemons for quorum | A restarted daemon can join another generation, so two could order |
 | Announce a signal in an origin record | It waits behind the backlog that it should announce. Only `StopCluster` is one, because it needs a quorum and must happen once |
 | End the generation at every stop that ends the quorum | Simplest, and the outage is no longer. But the remaining clients must reconnect. Not built |
-| Replicated phases, a barrier, and one removal | Chosen. `docs/architecture.md` has the rules |
+| Replicated phases, a barrier, and one removal | Chosen. `docs/internals/architecture.md` has the rules |
 
 ## Decisions
 

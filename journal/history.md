@@ -3,7 +3,7 @@
 ## Problem
 
 Every restart of a client or a daemon lost the messages in between. The followers limit the cluster's throughput, so a history could add no traffic and nearly no work for each message.
-They also change roles every few seconds on noisy hosts, and a batch's holders vary, because its release does not wait for the slowest backup. [`docs/history.md`](../docs/history.md) describes the result.
+They also change roles every few seconds on noisy hosts, and a batch's holders vary, because its release does not wait for the slowest backup. [`docs/internals/history.md`](../docs/internals/history.md) describes the result.
 
 ## How a replay knows that it is complete
 

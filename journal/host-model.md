@@ -14,7 +14,7 @@ because it charges only a fixed time for each iteration and 400 ns for each data
 | A copy of the load's parameters in the example | Rejected. The benchmark's workload and schedule moved into a crate, so both run the same operations |
 | Charge the real CPU time of each call | Rejected. It would follow every optimization, but no run would repeat, and 75 replicas on one machine share its caches |
 
-Every cost is for something that the node does, and none is for a role. `docs/host-model.md` lists them.
+Every cost is for something that the node does, and none is for a role. `docs/internals/host-model.md` lists them.
 
 ## The fit
 
@@ -43,7 +43,7 @@ All rows have the preset `measured`, and the data path of 3ef1fb0. The runs on r
 | Leaf | 300; 2, 33; 0.06, 0.14, 1.75 | 244; 3, 32; 0.05, 0.17, 1.73 | 230; 3, 32; 0.05, 0.16, 1.75 |
 | Steal of a follower, of a leaf | 0.26, 0.06 | 0.28, 0.05 | 0.26, 0.04 |
 
-On `delay-only`, an agreed message takes 29.9 ms at 2 ms for each hop. That is 15 hops, as the path in `docs/architecture.md` suggests.
+On `delay-only`, an agreed message takes 29.9 ms at 2 ms for each hop. That is 15 hops, as the path in `docs/internals/architecture.md` suggests.
 
 ### Changed data paths
 

@@ -1,6 +1,6 @@
 # The cost of each feature through each interface
 
-The commands are in [Benchmark](../docs/benchmark.md#interfaces). All runs used 5 daemons with a ring of 3 on a 32-vCPU AMD EPYC
+The commands are in [Benchmark](../docs/internals/benchmark.md#interfaces). All runs used 5 daemons with a ring of 3 on a 32-vCPU AMD EPYC
 virtual machine that other work shared, at load averages of 10 to 80. Each cell is one run, and repeated runs differed by up
 to a factor of 2. "Before" also lacks unrelated changes to the ring.
 

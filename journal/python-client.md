@@ -42,7 +42,7 @@ The median round trip of one message is 109 to 126 microseconds. A client joins 
 
 ## Gaps in the protocol document
 
-The client was written from `docs/client-protocol.md`, and passed the conformance suite on its first run against a
+The client was written from `docs/internals/client-protocol.md`, and passed the conformance suite on its first run against a
 daemon. The document lacked these, and now has them:
 
 - The largest frame that a daemon sends, without which a reader cannot bound its buffer.

@@ -3,7 +3,7 @@
 ## Problem
 
 Nine ring members carried every payload, to each other and to 391 leaves. Of the 150,000 sends/s of `torvane.toml`, 50e1c55 accepted 74,000 on 100 hosts, with a token rotation of 55 ms.
-More hosts added no bandwidth. [payloads-outside-the-log.md](payloads-outside-the-log.md) has the first estimate, and [architecture.md](../docs/architecture.md) the result.
+More hosts added no bandwidth. [payloads-outside-the-log.md](payloads-outside-the-log.md) has the first estimate, and [architecture.md](../docs/internals/architecture.md) the result.
 
 334cc44 is the first commit that ran the workload end to end on separate hosts with the new path.
 

@@ -6,7 +6,7 @@ Every restart of a client or its daemon loses the updates in between, and sendin
 history in the replicas' memory. Four more libraries are to be written before that history exists, so the frames are fixed first, and
 they must leave the logic to the daemon and the implementation free. Nothing here is measured: the choices follow from the cases below.
 
-`crates/wire` has the codecs, its `tests/resumption.rs` pins the bytes, and the [protocol page](../docs/client-protocol.md#subscriptions) has the specification.
+`crates/wire` has the codecs, its `tests/resumption.rs` pins the bytes, and the [protocol page](../docs/internals/client-protocol.md#subscriptions) has the specification.
 The daemon's implementation needed no change of a frame. It changed these rules of the first draft:
 
 - A query ends an open predecessor only on the same daemon, and the cluster remembers a number of connections instead of a duration. See [request-outcomes.md](request-outcomes.md).

@@ -6,7 +6,7 @@ Does the load hold through `torvane-faults.toml`? One machine cannot tell: its l
 ## Method
 
 400 virtual hosts of 2 cores, the first with 8, at a link MTU of 1,500 and a round trip of 2 ms. Their traffic passes a tunnel that uses the host's own cores. Hosts differ in speed by up to a factor of 2, and from day to day.
-Each host sampled `/proc/stat`, each thread's `schedstat` and its network counters once per second, and its daemon's [stages](../docs/data-path-metrics.md#stages) every 5 s. The stages overlap, and two of them include the way back.
+Each host sampled `/proc/stat`, each thread's `schedstat` and its network counters once per second, and its daemon's [stages](../docs/internals/data-path-metrics.md#stages) every 5 s. The stages overlap, and two of them include the way back.
 
 **The limit.** An agreed message needs 10 hops in series: to the upstream, to the backups and back, to a member, two for the commit, one on average for the token, two down the feeds, and one to the leaf. At 1 ms each, that is 10 ms.
 A safe message omits the backups, and then needs all 8 hops again for the acknowledgements and the release: 16 ms. Bytes add nothing at that scale, but batching does. A batch costs its two hosts 70 µs, so a follower can afford about 7,000 per second, or one per 4 ms to each of its 28 peers. Half an interval at three hops gives **16 ms for agreed messages, and 24 for safe ones.** This count is for hosts that never stall.

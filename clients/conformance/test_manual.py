@@ -16,8 +16,6 @@ from samples import REPOSITORY, SAMPLES
 from support import TIMEOUT, wait_until
 
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--net"]
-# These pages have only commands for measurements and for the development of Ordercast.
-INTERNAL_PAGES = {"architecture", "benchmark", "client-protocol", "host-model", "protocol-versions"}
 
 
 def wait_for_text(process, text):
@@ -35,7 +33,7 @@ def test_every_sample_names_its_runner():
     names = re.findall(r"^(?:def )?(\w+)\(", "".join(path.read_text() for path in paths), re.MULTILINE)
     for sample in SAMPLES:
         # CI has no running systemd, container engine or image registry for the blocks with `not_run`.
-        if sample.language != "text" and sample.page.stem not in INTERNAL_PAGES:
+        if sample.language != "text":
             assert sample.runner_name in [*names, "not_run"], f"no test runs this block of {sample.page}: {sample.code}"
 
 

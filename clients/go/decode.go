@@ -1,6 +1,6 @@
 package ordercast
 
-// The daemon's frames, as docs/client-protocol.md specifies them.
+// The daemon's frames, as docs/internals/client-protocol.md specifies them.
 
 import (
 	"encoding/binary"

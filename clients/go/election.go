@@ -19,7 +19,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// leaseMessage is the payload that docs/failover.md specifies. Its zero value releases a claim that has failed.
+// leaseMessage is the payload that docs/internals/elections.md specifies. Its zero value releases a claim that has
+// failed.
 type leaseMessage struct {
 	token uint64
 	lease time.Duration

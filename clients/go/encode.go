@@ -1,6 +1,6 @@
 package ordercast
 
-// The client's frames and their limits, as docs/client-protocol.md specifies them.
+// The client's frames and their limits, as docs/internals/client-protocol.md specifies them.
 
 import (
 	"encoding/binary"

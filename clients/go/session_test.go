@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// The example of docs/client-protocol.md.
+// The example of docs/internals/client-protocol.md.
 const (
 	exampleRequests = "0e000000 01 01000000 00 01 00000000 02 6331 02000000 04 67 07000000 03 00 01 01 67 6869"
 	exampleView     = "36000000 11 0800000000000000 0700000000000000 00 01 67 0f000000 " +

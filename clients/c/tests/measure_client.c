@@ -1,4 +1,4 @@
-// Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
+// Times one operation, and prints the seconds. See "Interfaces" in docs/internals/benchmark.md.
 //
 // Usage: measure_client SOCKET_PATH c-shm|c-socket round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
 //        [resume]

@@ -1,4 +1,4 @@
-"""One replica of a table that assigns loads to trucks. docs/failover.md describes the messages, which
+"""One replica of a table that assigns loads to trucks. docs/internals/dispatch-table.md describes the messages, which
 crates/client/examples/dispatch_table.rs shares.
 
 Usage: python dispatch_table.py REPLICA_COUNT [SOCKET_PATH]

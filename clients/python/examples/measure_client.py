@@ -1,4 +1,4 @@
-"""Times one operation of the Python client, and prints the seconds. See "Interfaces" in docs/benchmark.md.
+"""Times one operation of the Python client, and prints the seconds. See "Interfaces" in docs/internals/benchmark.md.
 
 Usage: python measure_client.py SOCKET_PATH python|asyncio round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
 """

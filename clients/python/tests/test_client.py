@@ -26,7 +26,7 @@ from ordercast._session import Session
 
 TIMEOUT = 60
 SENDER = Member(1234, "sender@d0")
-# The frame types of docs/client-protocol.md, independent of the library's constants.
+# The frame types of docs/internals/client-protocol.md, independent of the library's constants.
 SEND, JOIN, LEAVE, FLUSH = 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x15
 WELCOME, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x23, 0x24, 0x25

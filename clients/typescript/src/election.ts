@@ -1,5 +1,6 @@
 /**
- * One candidate's state in a leader election, by the rules of docs/failover.md. It does no I/O and reads no clock.
+ * One candidate's state in a leader election, by the rules of docs/internals/elections.md. It does no I/O and reads no
+ * clock.
  *
  * States: outside the group (`nextSendTime` is infinite), standby, claiming (`pendingSendTime`), and leading (`token`).
  * Invariant: at most one lease message is pending, and a term ends 0.9 leases after the send of its last delivered one.

@@ -1,4 +1,4 @@
-/** The frame types and limits of docs/client-protocol.md, and the encoders of the client's frames. */
+/** The frame types and limits of docs/internals/client-protocol.md, and the encoders of the client's frames. */
 
 import { SERVICES, type Service } from "./events.js";
 import { Prefix, type Start, type Target } from "./subscriptions.js";

@@ -1,5 +1,5 @@
 /**
- * Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
+ * Times one operation, and prints the seconds. See "Interfaces" in docs/internals/benchmark.md.
  *
  * Usage: node measure-client.js SOCKET_PATH typescript round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
  * [resume]

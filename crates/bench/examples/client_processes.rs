@@ -1,5 +1,5 @@
 //! Runs the load of `workloads/one-daemon.toml` with one blocking process per client, for a comparison with the
-//! generator. See "Interfaces" in `docs/benchmark.md`.
+//! generator. See "Interfaces" in `docs/internals/benchmark.md`.
 //!
 //! Usage: client_processes [PATH_OF_ORDERCAST]
 

@@ -1,5 +1,5 @@
 //! Runs `ordercast bench` while one further client floods the cluster, with one kind of message after another, and prints
-//! the p99 of the workload's agreed messages in each second. See "Floods" in `docs/benchmark.md`.
+//! the p99 of the workload's agreed messages in each second. See "Floods" in `docs/internals/benchmark.md`.
 //!
 //! Usage: measure_floods PATH_OF_ORDERCAST WORKLOAD_FILE [OPTION_OF_BENCH...]
 

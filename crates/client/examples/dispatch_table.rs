@@ -1,5 +1,5 @@
-//! One replica of a table that assigns loads to trucks. `docs/failover.md` describes the messages, which
-//! clients/python/examples/dispatch_table.py shares.
+//! One replica of a table that assigns loads to trucks. `docs/internals/dispatch-table.md` describes the messages,
+//! which clients/python/examples/dispatch_table.py shares.
 //!
 //! Usage: `cargo run --example dispatch_table REPLICA_COUNT [SOCKET_PATH]`
 

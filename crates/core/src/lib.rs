@@ -19,7 +19,7 @@
 //! A message passes through the modules in this order:
 //! `submission` → `channel` → `stream` → `payload` (intake) → `feed` → `ring` → `feed` → `sequencer` → `stream`
 //! → `channel` → `delivery`. A cluster without followers bypasses `payload` and `feed`.
-//! `docs/architecture.md` defines these terms.
+//! `docs/internals/architecture.md` defines these terms.
 
 mod base;
 mod clients;

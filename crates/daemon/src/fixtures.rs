@@ -1,5 +1,5 @@
 //! Decodes what the first build with rolling upgrades sent outside the protocol core. Every later build must accept it,
-//! so no command rewrites these samples. See `docs/protocol-versions.md`.
+//! so no command rewrites these samples. See `docs/internals/protocol-versions.md`.
 
 use std::net::SocketAddr;
 

@@ -1,5 +1,5 @@
 //! The shared-memory transport: one frame queue per direction, one wake-up descriptor per direction, and one
-//! status page per daemon. `docs/client-protocol.md` specifies the layout.
+//! status page per daemon. `docs/internals/client-protocol.md` specifies the layout.
 //!
 //! The daemon trusts nothing that a client can write. It keeps its own offsets, validates each shared counter, and
 //! copies a request out of the queue before decoding it.

@@ -1,4 +1,5 @@
-//! Runs a workload on models of separate hosts, and prints its latencies, stages and costs. See `docs/host-model.md`.
+//! Runs a workload on models of separate hosts, and prints its latencies, stages and costs. See
+//! `docs/internals/host-model.md`.
 //!
 //! ```text
 //! cargo run --profile simulation -p ordercast-sim --example load -- --preset measured --rate 60000

@@ -1,4 +1,4 @@
-//! The lease message of a leader election, which `docs/failover.md` specifies.
+//! The lease message of a leader election, which `docs/internals/elections.md` specifies.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The frames of the capability [`RESENDING`](crate::handshake::capability::RESENDING), by which a client learns which
-//! requests of its previous connection were ordered. `docs/client-protocol.md` has their rules.
+//! requests of its previous connection were ordered. `docs/internals/client-protocol.md` has their rules.
 
 use crate::frame::{split_frame, write_frame};
 use crate::reader::{DecodeError, Reader};

@@ -1,5 +1,5 @@
 //! The frames of the capability [`SUBSCRIPTIONS`](crate::handshake::capability::SUBSCRIPTIONS): resumption after a
-//! cursor, and subscriptions to a prefix. `docs/client-protocol.md` has their rules.
+//! cursor, and subscriptions to a prefix. `docs/internals/client-protocol.md` has their rules.
 
 use serde::{Deserialize, Serialize};
 

@@ -26,7 +26,7 @@ fn encoders_produce_the_documented_example() {
     Opening::Hello(hello).write(&mut frames);
     ClientFrame::Request(Request::Join("g")).write(&mut frames);
     frames.extend(encode_send(&["g"], b"hi"));
-    let document = include_str!("../../../docs/client-protocol.md");
+    let document = include_str!("../../../docs/internals/client-protocol.md");
     let example: String = document.split("```").nth(1).unwrap().split_whitespace().skip(1).collect();
     assert_eq!(frames.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), example);
 }

@@ -1,4 +1,4 @@
-//! The byte examples of `docs/client-protocol.md`, which also pin the encoding of version 1.
+//! The byte examples of `docs/internals/client-protocol.md`, which also pin the encoding of version 1.
 
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::frame::peek_frame;
@@ -7,7 +7,7 @@ use ordercast_wire::session::{ControlFrame, Credit, EventRef};
 
 /// Returns the frames of the page's example with this index. Each line has one, in hexadecimal.
 fn read_example<const N: usize>(index: usize) -> [Vec<u8>; N] {
-    let page = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/client-protocol.md")).unwrap();
+    let page = include_str!("../../../docs/internals/client-protocol.md");
     let (example, _) = page.split("```text\n").nth(index + 1).unwrap().split_once("```").unwrap();
     let decode_line = |line: &str| {
         let digits = line.replace(' ', "");

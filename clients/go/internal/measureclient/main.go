@@ -1,4 +1,4 @@
-// Command measureclient times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
+// Command measureclient times one operation, and prints the seconds. See "Interfaces" in docs/internals/benchmark.md.
 //
 // Usage: measureclient SOCKET_PATH go round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT [resume]
 package main

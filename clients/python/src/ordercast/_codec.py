@@ -1,4 +1,4 @@
-"""Encodes requests and decodes events, as docs/client-protocol.md specifies."""
+"""Encodes requests and decodes events, as docs/internals/client-protocol.md specifies."""
 
 import re
 import struct

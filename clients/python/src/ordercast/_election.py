@@ -2,8 +2,8 @@
 
 A candidate sends lease messages to the election's group, one at a time. A claim succeeds if no other sender's lease
 message arrives from one lease before its send until its own delivery, apart from failed claims that are released by
-then. A renewal extends the term if it arrives before the expiry. docs/failover.md has the rules, which the Rust library
-shares.
+then. A renewal extends the term if it arrives before the expiry. docs/internals/elections.md has the rules, which the
+Rust library shares.
 """
 
 import math

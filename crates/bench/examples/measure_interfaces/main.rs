@@ -1,4 +1,4 @@
-//! Times each feature through each client interface, at two sizes. See "Interfaces" in `docs/benchmark.md`.
+//! Times each feature through each client interface, at two sizes. See "Interfaces" in `docs/internals/benchmark.md`.
 
 mod command_line;
 mod library;

@@ -1,4 +1,4 @@
-//! Checks the histories of a run and computes its report. `docs/benchmark.md` defines each key.
+//! Checks the histories of a run and computes its report. `docs/internals/benchmark.md` defines each key.
 
 mod resources;
 mod samples;

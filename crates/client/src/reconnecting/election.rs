@@ -6,7 +6,7 @@
 //! less than one lease after the send of its last delivered message, so a rival's claim either follows the expiry or is
 //! ordered after a renewal, and fails.
 //!
-//! `docs/failover.md` specifies the message. clients/python has the same rules in `_election.py`.
+//! `docs/internals/elections.md` specifies the message. clients/python has the same rules in `_election.py`.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Direct addresses, repeated joins and invalid requests, as `docs/client-protocol.md` specifies them.
+//! Direct addresses, repeated joins and invalid requests, as `docs/internals/client-protocol.md` specifies them.
 
 use std::fs::File;
 use std::io::{IoSliceMut, Write};

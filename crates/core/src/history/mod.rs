@@ -1,4 +1,5 @@
-//! The recent messages of a generation, and their replay on any daemon. `docs/history.md` describes the design.
+//! The recent messages of a generation, and their replay on any daemon. `docs/internals/history.md` describes the
+//! design.
 //!
 //! Each replica's `recorder` appends the messages that it holds anyway to its `store`, from which its `server` answers
 //! reads. A daemon's `replays` find those stores in a `directory`, and share each `round` of `reads`, which proves that it

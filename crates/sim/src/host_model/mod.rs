@@ -1,4 +1,5 @@
-//! Runs a benchmark's workload on models of hosts, to predict its latencies and bottlenecks. See `docs/host-model.md`.
+//! Runs a benchmark's workload on models of hosts, to predict its latencies and bottlenecks. See
+//! `docs/internals/host-model.md`.
 //!
 //! Each `host` has a `cpu` that three serial threads share: the `daemon`, the network `interface`'s tunnel, and the
 //! `clients`. A [`HostProfile`] has their costs, which are all for work that the node actually does.

@@ -15,7 +15,7 @@ use super::host::HostUsage;
 use super::resumption::ResumptionReport;
 use super::timeline::Timeline;
 
-/// The budgets of the data path, for `workloads/torvane.toml`. See `docs/host-model.md`.
+/// The budgets of the data path, for `workloads/torvane.toml`. See `docs/internals/host-model.md`.
 const MAX_FOLLOWER_BATCH_RATE: f64 = 5000.0;
 const MAX_HOP_COUNT: f64 = 12.0;
 const MAX_UNRECEIVED_MESSAGE_NS: f64 = 250.0;

@@ -1,4 +1,4 @@
-//! Faults on 48 modeled hosts, whose CPU time and links are limited. See `docs/host-model.md`.
+//! Faults on 48 modeled hosts, whose CPU time and links are limited. See `docs/internals/host-model.md`.
 
 use std::path::Path;
 use std::time::Duration;

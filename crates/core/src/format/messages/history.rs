@@ -1,4 +1,4 @@
-//! The messages between a daemon that reads the history and the daemons that store it. See `docs/history.md`.
+//! The messages between a daemon that reads the history and the daemons that store it. See `docs/internals/history.md`.
 
 use std::net::SocketAddr;
 use std::time::Duration;

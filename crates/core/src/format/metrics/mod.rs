@@ -1,7 +1,7 @@
 //! Metrics of the data path: where a message waits, how many batches a daemon sends, and why senders are held back.
 //!
 //! The node reports samples to its [`Output`](crate::Output), which keeps them in a [`PathRecorder`]. No protocol
-//! decision depends on them. `docs/data-path-metrics.md` describes each name.
+//! decision depends on them. `docs/internals/data-path-metrics.md` describes each name.
 
 mod histogram;
 mod recorder;

@@ -1,4 +1,4 @@
-//! Protocol versions. See `docs/protocol-versions.md` for the rules that a new version must follow.
+//! Protocol versions. See `docs/internals/protocol-versions.md` for the rules that a new version must follow.
 //!
 //! A generation has one version, which only an ordered record raises. A daemon encodes in the version that it has last
 //! learned. It decodes every version of its range at any time, because another daemon can learn of a raise earlier.

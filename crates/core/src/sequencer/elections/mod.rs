@@ -1,4 +1,4 @@
-//! The sequencer's part in the clients' elections, whose rules are in the libraries. See `docs/failover.md`.
+//! The sequencer's part in the clients' elections, whose rules are in the libraries. See `docs/internals/elections.md`.
 //!
 //! A claim fails if another sender's lease message precedes its delivery, and the candidate then waits for that lease. So
 //! the sequencer delays a candidate by giving it alone such a message.

@@ -13,8 +13,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
- * One candidate's state in a leader election, by the rules of docs/failover.md. It does no I/O and
- * reads no clock.
+ * One candidate's state in a leader election, by the rules of docs/internals/elections.md. It does
+ * no I/O and reads no clock.
  *
  * <p>States: outside the group (no next send time), standby, claiming (a pending message), and
  * leading (a token). Invariant: at most one lease message is pending, and a term ends 0.9 leases

@@ -10,7 +10,8 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
- * The frame types and limits of docs/client-protocol.md, and the encoders of the client's frames.
+ * The frame types and limits of docs/internals/client-protocol.md, and the encoders of the client's
+ * frames.
  */
 final class Frames {
   static final byte HELLO = 0x01;

@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md. */
+/** Times one operation, and prints the seconds. See "Interfaces" in docs/internals/benchmark.md. */
 public final class MeasureClient {
   private static final String GROUP = "measure";
   private static final long WARM_UP_NANOS = 2_000_000_000;
