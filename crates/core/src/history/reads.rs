@@ -82,7 +82,7 @@ impl Read {
         let PendingRequest { sent_at, loss_at, parts, .. } = self.pending.as_mut().ok_or(Malformed)?;
         // A reply is one batch, so only reordering delays a part beyond the last. Repeated losses get the full backoff.
         if part.index.checked_add(1) == Some(part.count) && self.timeout_count < SHORT_TIMEOUT_COUNT {
-            let wait = (context.now - *sent_at).max(self.round_trip).max(MIN_REORDERING_WAIT) + window.base_delay;
+            let wait = (context.now - *sent_at).max(self.round_trip).max(MIN_REORDERING_WAIT) + window.mean_delay;
             *loss_at = (*loss_at).min(context.now + wait);
         }
         parts.resize(part.count.into(), Vec::new());
@@ -110,7 +110,7 @@ impl Read {
     }
 
     fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
-        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.base_delay);
+        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.mean_delay);
         let timeout = context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + delay;
         let timeout = timeout * (1 << self.timeout_count.saturating_sub(SHORT_TIMEOUT_COUNT));
         let is_due =

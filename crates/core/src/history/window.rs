@@ -48,7 +48,9 @@ pub(super) struct Window {
     pub budget: Budget,
     pub bytes_per_second: u64,
     /// The part of the paths' delay that the reads do not cause.
-    pub base_delay: Duration,
+    base_delay: Duration,
+    /// The recent mean of the whole delay. It extends the timeouts, because a path's shortest round trip can be far below its usual one.
+    pub mean_delay: Duration,
     step: Step,
     trend: Trend,
     /// The last late step. Only later requests show the effect of the present size.
@@ -66,6 +68,7 @@ impl Window {
             budget: Budget::default(),
             bytes_per_second,
             base_delay: Duration::ZERO,
+            mean_delay: Duration::ZERO,
             step: Step::default(),
             trend: Trend::Growing,
             late_at: Time(0),
@@ -87,6 +90,7 @@ impl Window {
     /// The request has left at `sent_at`. `delays` are the round trip above that path's shortest without the wait at the
     /// server, and that wait.
     pub fn record_reply(&mut self, now: Time, sent_at: Time, page_bytes: usize, delays: [Duration; 2]) {
+        self.mean_delay = (7 * self.mean_delay + delays[0]) / 8;
         if sent_at < self.late_at {
             return;
         }

@@ -462,3 +462,20 @@ fn replays_on_busy_hosts_are_faster_than_the_expiry() {
     assert!(results.iter().all(|result| result.gap.is_none() && result.message_count > 30), "{results:?}");
     cluster.simulation.finish_run();
 }
+
+/// Bug 2368. One segment takes longer than the time after which a handover counts as stalled.
+#[test]
+fn handover_continues_on_a_slow_path() {
+    let mut cluster = HistoryCluster::start_workload(build_follower_parameters(), |each| each.min_payload_bytes = 1500);
+    let host = cluster.list_hosts(Role::Replica)[0];
+    let limit = Impairment::RateLimit { kilobits_per_second: 1500, queue_bytes: 64 << 10 };
+    let rule = LinkRule::impair_outbound(&[host], Filter::Kind("History"), limit);
+    cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let stored_bytes = cluster.get_counters(host).history_bytes;
+    cluster.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+    cluster.simulation.wait_until("the daemon has exited", 12 * SECOND, |each| each.get_node(host).is_none());
+    let nodes = cluster.simulation.cluster.iterate_nodes();
+    let copied_bytes: u64 = nodes.map(|node| node.get_counters().history_copied_bytes).sum();
+    assert!(stored_bytes > 400 << 10 && 2 * copied_bytes > stored_bytes, "{copied_bytes} of {stored_bytes} bytes");
+    cluster.simulation.finish_run();
+}
