@@ -12,14 +12,17 @@ const WAKE_UP_NS: u32 = 1000;
 /// Runs 3 ring members, 12 followers and 15 leaves. `tunnel_packet_ns` is a host's serial cost of each batch.
 /// A daemon's only cost is [`WAKE_UP_NS`].
 fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
+    run_with_overrides(&format!("message_rate={message_rate}"), &format!("tunnel.packet_ns={tunnel_packet_ns}"))
+}
+
+/// Each argument has `KEY=VALUE` pairs, separated by spaces.
+fn run_with_overrides(workload_text: &str, profile_text: &str) -> LoadReport {
     let parse_overrides = |text: &str| Vec::from_iter(text.split(' ').map(|each| each.parse::<Override>().unwrap()));
     let workload_overrides = parse_overrides(&format!(
-        "daemon_count=30 message_rate={message_rate} membership_change_rate=0 fault=[] slow_reader=[] warmup_s=0.3 \
-         duration_s=0.3"
+        "daemon_count=30 {workload_text} membership_change_rate=0 fault=[] slow_reader=[] warmup_s=0.3 duration_s=0.3"
     ));
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/small.toml");
-    let profile_overrides =
-        parse_overrides(&format!("tunnel.packet_ns={tunnel_packet_ns} daemon.wake_up_ns={WAKE_UP_NS}"));
+    let profile_overrides = parse_overrides(&format!("{profile_text} daemon.wake_up_ns={WAKE_UP_NS}"));
     let options = LoadOptions {
         workload: Workload::load(&path, &workload_overrides).unwrap(),
         profile: HostProfile::load_preset("delay-only", &profile_overrides).unwrap(),
@@ -62,4 +65,19 @@ fn follower_sends_few_pings_under_light_traffic() {
     let report = run_cluster(300, 0);
     let control_rate = report.path.batch_rate["replica"]["control"];
     assert!(control_rate < 300.0, "a follower sends {control_rate} control batches/s");
+}
+
+/// The round trip of a backup is 4 ms, and each replica applies the log for 60% of the time.
+#[test]
+fn backups_do_not_wait_for_the_new_entries_of_a_poll() {
+    let mean_ms =
+        run_with_overrides("message_rate=10000", "daemon.applied_item_ns=60000").path.stage_ms["backups"].mean;
+    assert!(mean_ms < 8.0, "the stage backups takes {mean_ms} ms");
+}
+
+#[test]
+fn safe_message_starts_a_batch_early_within_the_budget() {
+    let report = run_with_overrides("message_rate=10000 group_class.0.safe_share=0.5", "tunnel.packet_ns=120000");
+    let (median_ms, batch_rate) = (report.path.stage_ms["intake"].p50, report.replica.batch_rate[0]);
+    assert!(median_ms < 0.9 && batch_rate < 4000.0, "median_ms = {median_ms}, batch_rate = {batch_rate}");
 }

@@ -47,6 +47,9 @@ pub(crate) struct Intake {
     batches: VecDeque<Batch>,
     batch_count: u64,
     next_batch_at: Time,
+    batch_interval: Duration,
+    /// From when a safe message may start a batch before `next_batch_at`.
+    early_batch_at: Time,
     /// Complete records for the log.
     pub released: ByteQueue,
     unordered: VecDeque<UnorderedBatch>,
@@ -106,7 +109,7 @@ impl Intake {
         self.splitter.retain_served_origins(peers.sequencer, &streams.served);
         // Without followers, records go from the streams to the log once the intake has drained.
         let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
-        if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
+        if is_taking && streams.has_records() && self.poll_batch_timer(context, streams) {
             let budget_bytes = self.compute_batch_bytes(context, &load);
             if budget_bytes > 0 {
                 self.take_batch(context, peers, streams, budget_bytes, load.is_delivery_behind);
@@ -131,6 +134,15 @@ impl Intake {
         }
         self.batches.retain(|batch| !batch.is_finished());
         self.meter.observe_batches(context, self.batch_count, &self.batches, self.unordered.len());
+    }
+
+    /// Returns whether a batch is due. A safe message still has its round ahead, so it ends the wait, once in an interval.
+    fn poll_batch_timer(&mut self, context: &mut Context, streams: &Streams) -> bool {
+        if (self.early_batch_at..self.next_batch_at).contains(&context.now) && streams.has_safe_message() {
+            self.early_batch_at = context.now + self.batch_interval;
+            return true;
+        }
+        context.check_deadline(self.next_batch_at)
     }
 
     /// Returns the size of the next batch, which is zero while the window is full.
@@ -206,7 +218,8 @@ impl Intake {
         self.batch_count += 1;
         self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
         if batch.is_awaiting_backups() && byte_count < MAX_BATCH_BYTES / 2 {
-            self.next_batch_at = now + context.get_batch_interval(batch_cost);
+            self.batch_interval = context.get_batch_interval(batch_cost);
+            self.next_batch_at = now + self.batch_interval;
         }
         self.batches.push_back(batch);
     }

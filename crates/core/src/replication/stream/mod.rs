@@ -19,6 +19,7 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item_index::Item;
 use crate::format::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
+use crate::format::routing::{Route, iterate_frames};
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
 use crate::transport::context::Context;
 use crate::transport::founder_load::compute_timer_factor;
@@ -34,6 +35,8 @@ pub(crate) use store::ItemStore;
 
 /// Batches sent in one poll, so that the token waits little.
 const MAX_BATCHES_PER_POLL: u32 = 6;
+/// Bounds the search for a safe message in each poll.
+const MAX_SCANNED_RECORD_COUNT: usize = 32;
 /// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
 const FULL_BATCH_BYTES: u64 = 256 << 10;
 /// New batches wait while all streams together have this in flight. Their congestion windows add up to far more than the
@@ -244,6 +247,16 @@ impl Streams {
 
     pub fn has_records(&self) -> bool {
         self.streams.iter().any(|stream| peek_frame(stream.channel.receiver.get_readable()).is_some())
+    }
+
+    /// Whether one of the first [`MAX_SCANNED_RECORD_COUNT`] waiting records is a safe message.
+    pub fn has_safe_message(&self) -> bool {
+        let records = self.streams.iter().flat_map(|stream| iterate_frames(stream.channel.receiver.get_readable()));
+        records.take(MAX_SCANNED_RECORD_COUNT).any(|(record_type, fields)| {
+            matches!(RecordType::decode(record_type), Ok(RecordType::Message))
+                && split_origin_record(fields)
+                    .is_ok_and(|(_, _, body)| Route::decode(body).is_ok_and(|route| route.is_safe))
+        })
     }
 
     /// Returns the index of the stream to take records from.
