@@ -32,7 +32,7 @@ def test_every_sample_names_its_runner():
     paths = [REPOSITORY / ".ci/run", *Path(__file__).parent.glob("test_*.py")]
     names = re.findall(r"^(?:def )?(\w+)\(", "".join(path.read_text() for path in paths), re.MULTILINE)
     for sample in SAMPLES:
-        # CI has no running systemd, container engine or image registry for the blocks with `not_run`.
+        # CI has no container engine or image registry for the blocks with `not_run`.
         if sample.language != "text":
             assert sample.runner_name in [*names, "not_run"], f"no test runs this block of {sample.page}: {sample.code}"
 
