@@ -243,6 +243,22 @@ fn full_holder_is_not_counted_as_a_backup() {
     assert_delivery_count(&outcome, sender, recipient, 40);
 }
 
+/// Without a recipient there is no extra replica, whose copies would hide the missing ones.
+#[test]
+fn payload_that_a_full_holder_refuses_still_has_commit_copies_copies() {
+    let full_host = ReplicaCluster::start_default().holders[2];
+    let mut simulation = Simulation::new(build_replica_parameters());
+    simulation.cluster.get_config_mut(full_host).tuning.retention_bytes = 50_000;
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    cluster.impair_links(LinkRule::impair_outbound(&[cluster.sender.upstream], Filter::Kind("FeedUp"), BLOCKED));
+    cluster.send_agreed_messages(40, 10_000);
+    cluster.run_for(40 * MILLISECOND);
+    assert!(cluster.get_counters(full_host).stored_payload_count < 10);
+    let copy_count: u64 = cluster.followers.iter().map(|&host| cluster.get_counters(host).stored_payload_count).sum();
+    assert!(copy_count >= 40 * COMMIT_COPIES as u64, "copy_count = {copy_count}");
+    cluster.finish_run();
+}
+
 /// The backups are full after the first message, which waits for the ring.
 #[test]
 fn large_message_that_the_backups_refuse_does_not_wait_for_timeouts() {
