@@ -86,6 +86,13 @@ A stopping replica that had found a mismatch still gave `daemon_stopped`, and no
 
 **Cost.** 4 bytes for each item in a stream and each record of descriptors, 9 for each entry, and 8 of memory for each retained item. One more CRC of each message on its upstream, and one more copy of each entry and view. The time was not measured.
 
+## A verdict that ended with its ring
+
+`copy_of_a_diverged_leader_does_not_outvote_a_healthy_member` failed after an unrelated change of timing. The copy and the healthy member had stopped, while the diverged leader still waited for the log to order its own report.
+The ring then shrank to that leader. Each poll derived the verdict from the present members, so it was gone, and the leader served its misled leaves again. That happened for each tried corruption from 240 to 300 ms after the stop.
+
+A sequencer now keeps the verdict at each change of the ring, and its replica stops at once if the next ring no longer supports it.
+
 ## Still open
 
 **Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap`, `notice_precedes_every_message_after_an_omitted_retained_one` and `diverged_replica_delivers_no_wrong_position_before_its_notice` are expected to fail.

@@ -35,6 +35,9 @@ pub(crate) struct Checkpoints {
     ended_streams: BTreeMap<(u64, u64), u64>,
     /// Each new replica's first checkpoint, until a majority has matched this sequencer at that one or a later one.
     unconfirmed_copies: BTreeMap<u64, u64>,
+    /// Whether an earlier ring has refuted this sequencer's digest. That holds even if no such member is left.
+    #[serde(skip)]
+    is_refuted: bool,
 }
 
 /// What the ring members' reports imply for a replica that has diverged.
@@ -70,6 +73,23 @@ impl Checkpoints {
             numbers.get(voters.len().saturating_sub(1) / 2).copied().unwrap_or(0)
         };
         self.list_voter_sets(ring_members).into_iter().map(find_number).min().unwrap_or(0)
+    }
+
+    /// Returns the first checkpoint at which no majority of a voter set can have this sequencer's digest.
+    #[inline]
+    fn find_decisive_number(&self, ring_members: &[u64]) -> Option<u64> {
+        let mismatches = Some(&self.mismatches).filter(|mismatches| !mismatches.is_empty())?;
+        let find_number = |voters: Vec<u64>| {
+            let mut numbers = Vec::from_iter(voters.iter().filter_map(|voter| mismatches.get(voter)));
+            numbers.sort_unstable();
+            numbers.get(voters.len().saturating_sub(1) / 2).map(|&&number| number)
+        };
+        self.list_voter_sets(ring_members).into_iter().filter_map(find_number).min()
+    }
+
+    /// Keeps the verdict of `ring_members`, which are about to be replaced.
+    pub(in crate::sequencer) fn retain_verdict(&mut self, ring_members: &[u64]) {
+        self.is_refuted |= self.find_decisive_number(ring_members).is_some();
     }
 
     pub(in crate::sequencer) fn record_stream_end(&mut self, upstream: u64, daemon: u64) {
@@ -165,14 +185,9 @@ impl Sequencer {
         if self.has_corrupt_group {
             return Some(Divergence::Reported);
         }
-        let mismatches = Some(&self.checkpoints.mismatches).filter(|mismatches| !mismatches.is_empty())?;
-        let find_number = |voters: Vec<u64>| {
-            let mut numbers = Vec::from_iter(voters.iter().filter_map(|voter| mismatches.get(voter)));
-            numbers.sort_unstable();
-            numbers.get(voters.len().saturating_sub(1) / 2).map(|&&number| number)
+        let Some(decisive_number) = self.checkpoints.find_decisive_number(&self.ring_members) else {
+            return self.checkpoints.is_refuted.then_some(Divergence::Reported);
         };
-        let voter_sets = self.checkpoints.list_voter_sets(&self.ring_members);
-        let decisive_number = voter_sets.into_iter().filter_map(find_number).min()?;
         let is_reported = self.checkpoints.get_matching_number(incarnation) >= decisive_number;
         Some(if is_reported { Divergence::Reported } else { Divergence::Unreported })
     }

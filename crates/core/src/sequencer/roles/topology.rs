@@ -155,6 +155,7 @@ impl Sequencer {
         if change.members.is_empty() {
             return;
         }
+        self.checkpoints.retain_verdict(&self.ring_members);
         let previous_members = std::mem::replace(&mut self.ring_members, change.members);
         let members = self
             .ring_members
