@@ -82,11 +82,11 @@ fn member_that_delays_only_its_token_and_streams_is_replaced_within_1_s() {
     }
 }
 
-/// Bug 419. With followers, about one run in six takes longer.
+/// Bug 419. With followers, about one run in 36 takes longer.
 #[test]
 #[should_panic(expected = "timed out waiting until the leaf is suspended")]
 fn lossy_leaf_is_suspended_within_1_s_with_any_seed() {
-    for seed in 0..100 {
+    for seed in 0..400 {
         let mut parameters = Parameters { seed, ..build_ring_parameters(18, 3) };
         (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(9));
         parameters.network.delay = MILLISECOND;
