@@ -122,7 +122,6 @@ impl Groups {
         }
         for prefix in self.prefixes_by_connection.remove(&connection_id).unwrap_or_default() {
             self.remove_subscription(connection_id, &prefix);
-            self.prefix_load.restart_sample();
         }
     }
 
@@ -139,6 +138,7 @@ impl Groups {
 
     /// Returns whether the connection had the subscription.
     pub(super) fn remove_subscription(&mut self, connection_id: u64, prefix: &OwnedPrefix) -> bool {
+        self.prefix_load.restart_sample();
         self.subscribers.update_value(prefix, |recipients| {
             recipients.retain(|recipient| recipient.connection_id != connection_id);
             !recipients.is_empty()

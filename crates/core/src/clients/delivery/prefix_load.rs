@@ -55,7 +55,7 @@ impl PrefixLoad {
         self.excess_work >= MIN_EXCESS_WORK
     }
 
-    /// A later connection can have the key of one that has ended.
+    /// Follows the end of any subscription, so that the sample has only the keys of open connections.
     pub fn restart_sample(&mut self) {
         self.sample = None;
     }
