@@ -54,6 +54,9 @@ On `contended`, a leaf's silence limit is about 220 ms, and every safe message w
 These runs precede the followers' jitter margin, and none was repeated on real hosts. In seed 4, a stall of the leader had raised the token timeout to 320 ms. The relay's followers were then 520 ms behind,
 and applied only 1.6 times the usual rate. One of their leaves had failed too, and was judged only after that.
 
+With the followers' margin, seed 3 had 553 / 603 ms, and a crash of the ten daemons of seed 1 had 675 / 703. So 600 ms is still missed when a relay or a member is among the ten.
+A member's graceful stop had 171 / 190, which is the wait without a fault. The 1,274 ms on real hosts therefore probably had another cause.
+
 **Wrong guess:** that a leaf which lacks the oldest unreleased safe message is the one to keep. That message waits for the first daemon to fail, and the others may have acknowledged it.
 
 ## A third of the hosts

@@ -105,6 +105,11 @@ fn assert_late_leaves_stay(leaf_index: usize) {
         cluster.get_status(observer).replica_count == REPLICA_COUNT
     });
     cluster.run_for(50 * MILLISECOND);
+    // A daemon reports no upstream during its own promotion, or until it has learned of its new upstream's role.
+    cluster.simulation.wait_until("every leaf has an upstream", 100 * MILLISECOND, |cluster| {
+        let mut leaves = cluster.list_hosts_with_role(Role::Leaf).into_iter();
+        leaves.all(|leaf| paused.contains(&leaf) || cluster.get_upstream(leaf).is_some())
+    });
     let mut moved = Vec::from_iter(group_leaves(&cluster.simulation.cluster, &paused).into_iter().flat_map(
         |(upstream, mut leaves)| {
             leaves.retain(|leaf| previous.iter().any(|(&other, leaves)| other != upstream && leaves.contains(leaf)));
