@@ -73,15 +73,21 @@ Those runs cannot resolve 5%. The cost on separate hosts was not measured.
 
 170 seeds of `run_random_faults` had no gap and no violation. Omitting every seventh selected message in the server makes the checker fail them.
 
-### An untraced failure
+### After bug 2368
 
-With the constant target, a rolling restart of 400 daemons on one machine at 60,000 sends/s gave 83 clients of one daemon `expired`. Each daemon had 80 MB, or about 23 s. The logs were not kept.
-The likely cause is a collapsed window: the exit then waits its 10 s for the handover, and the replay is slower than the expiry. **That was not reproduced.** 32 daemons with the same reach, on 3 saturated cores, passed with either target.
-Their stops took 1 s in the median, and up to 7 and 11 s. `bench` now divides its budget by twice the replicas instead of by all daemons, which gives that run the default 60 s.
+[That bug](bug-2368-replays-slower-than-the-expiry.md) made replays slow on busy hosts. The host model now spreads a host's resumptions over 0.5 s, and counts from the first.
+
+| Run | Result |
+| --- | --- |
+| The host model with 75 replicas at 60,000 sends/s: 150 clients after a gap of 10 s | Current after 0.81 s |
+| The same gap with 60 real daemons at 8,000 sends/s, on 5 cores that other work also used | 3.4 and 3.3 s, against 5.3 and 9.4 s before. The agreed p99 was 1.6 to 9.9 s, so these runs compare little |
+| All 7,200 clients of 48 real daemons after a gap of 10 s. The daemons got 1.5 cores | Current after 17 s. None expired, and the peak RSS was 61 MiB |
+
+`bench` divides its budget for the history by twice the replicas instead of by all daemons, which gives 400 daemons the default 60 s.
 
 ## Wrong guesses
 
-- **A constant target of 5 ms for the window's delay.** A busy host has that delay without any reads, so the window fell to one datagram. With real daemons on saturated cores, 150 clients needed 5 to 10 s, and a stopping follower 2 to 4 s, though much of that was the run queue. The target now grows as the window shrinks. Only a unit test shows that gain.
+- **A constant target of 5 ms for the window's delay.** A busy host has that delay without any reads, so the window fell to one datagram. With real daemons on saturated cores, 150 clients needed 5 to 10 s, and a stopping follower 2 to 4 s, though much of that was the run queue. A target that grows as the window shrinks was [not enough](bug-2368-replays-slower-than-the-expiry.md).
 - **An exiting daemon knows the replicas.** The stream of a sole ring member ends before the ring that replaces it, so it found no target, and a rolling restart lost the history. It now also uses the decision that removed it.
 - **A stop may take `removal_timeout` longer.** Not if it has ended the quorum: see [bug 2204](bug-2204-history-delays-a-majoritys-restart.md).
 
@@ -104,4 +110,4 @@ Their stops took 1 s in the median, and up to 7 and 11 s. `bench` now divides it
 | The same while 72 daemons restart, four at a time, and all clients resume | | 101 / 362 |
 | The same while a leaf is down for 10 s | | 76 / 270. Its clients were current after 3.1 s |
 
-The 177 ms were not traced. The rolling restart had about 215 MB of history on each daemon, so it does not show that the earlier `expired` is fixed. The history's cost is below the spread of these runs.
+The 177 ms were not traced. The rolling restart had about 215 MB of history on each daemon, so it does not show that [bug 2368](bug-2368-replays-slower-than-the-expiry.md) is fixed. The history's cost is below the spread of these runs.

@@ -46,6 +46,31 @@ The host model with the preset `measured`, `--few-groups`, 150,000 sends/s and o
 | 2 | 105,000 | 371 | 1,023 | 372 |
 | 1 | 42,000 | 805 | 1,518 | 523 |
 
-On 8 hosts, the readers' own p99 was 111 to 126 ms. On 1 or 2, a reader's daemon falls behind, and the [flow control](floods.md) slows every sender, as it does for a member of all groups. Which resource limits that stream was not traced.
-Disconnecting such a subscriber would protect the others. It was not built, because the rule for slow readers would then depend on a daemon's capacity, and a resumption would repeat the overload.
+On 8 hosts, the readers' own p99 was 111 to 126 ms. On 1 or 2, a reader's daemon fell behind, and the [flow control](floods.md) slowed every sender, as it does for a member of all groups.
 With 20 real daemons at 5,000 sends/s, eight `listen` processes recorded all 29,823 messages of a benchmark.
+
+## A subscriber that overloads its host
+
+P6.5 forbids that slowdown. A daemon now tells its upstream when messages that only its prefixes select are most of its work. Its stream then causes no backpressure.
+If that stream keeps falling behind, the upstream says so, and the daemon disconnects the subscribers with the most bytes as slow readers. A resumption does not repeat the overload: a replay joins only once it is nearly current.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the backpressure until the disconnect | Not built. It holds the lag constant, which hides the overload, and the senders stall meanwhile |
+| Wait for the daemon's suspension, which states its lag | Not built. A wait for pushes suspends nobody, and those were the limit in the host model |
+| The upstream decides alone | Not built. It does not read the names, so it cannot tell a prefix's messages from a flood to a member |
+| Compare the lag with a limit | Not built. A daemon that catches up after a pause exceeds any limit. Three samples in a row must show growth, in positions, because the lag in time is an estimate that rises during a catch-up |
+
+The host model, with `--few-groups --set prefix_shard_count=N`. The readers subscribe at the start of 2 measured seconds. Each row is one run.
+
+| Version | Readers | Least rate in 0.25 s | Agreed p50 / p99, ms | Safe p50 / p99, ms | Disconnected |
+| --- | --- | --- | --- | --- | --- |
+| Backpressure | 1 | 6,176 | 369 / 1,854 | 1,250 / 2,148 | 0 |
+| A lag of 250 ms, and a sample of 1 MiB | 1 | 137,144 | 52 / 986 | 734 / 1,216 | 1 |
+| **A lag of 200 ms and 4 MiB, and a sample of 128 KiB** | 1 | Not noted. The mean was 149,798 | 51 / 529 | 246 / 789 | 1 |
+| The same | 8, on 8 hosts | Not noted. The mean was 149,886 | 51 / 96 | 119 / 156 | 0 |
+
+**Limits.** The backlog at the disconnect still passes through the stream. Safe messages, the host's other clients and its upstream's other leaves wait for it once: 1 s here, and 2 s on a link with a quarter of the prefix's rate.
+A client that subscribes again without a cursor repeats that. A ring member of a cluster without followers is exempt, because it receives every message anyway.
+
+**A review found** that the sample kept the key of a client that had unsubscribed and then closed.

@@ -74,3 +74,24 @@ impl PrefixLoad {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ordercast_wire::subscription::Prefix;
+
+    use super::super::groups::Groups;
+    use super::*;
+
+    /// The client can close afterwards, and the caller must get no key of a closed connection.
+    #[test]
+    fn sample_forgets_a_client_that_unsubscribes() {
+        let mut groups = Groups::default();
+        groups.prefix_load.sample = Some(Sample::default());
+        groups.prefix_load.record_message(&[7], 1000);
+        let has_client =
+            |groups: &Groups| groups.prefix_load.sample.iter().any(|each| each.bytes_by_client.contains_key(&7));
+        assert!(has_client(&groups));
+        groups.remove_subscription(1, &Prefix { prefix: "", shard_index: 0, shard_count: 1 }.into());
+        assert!(!has_client(&groups));
+    }
+}
