@@ -147,3 +147,34 @@ That case now accepts no gap or `expired`, and requires that nothing is replayed
 The simulator judged each fault by the newest ring that any daemon knew. In the seed 5100005028 of `campaign --non-voters`, two of three members lost their power just as one of them decided the next ring, so no survivor could learn that decision.
 The ring was lost, as documented, but P6.4 found no cause. A power loss now also counts against the newest ring that a survivor knows. That replaces the same rule for a ring of one, and is **a wider excuse** only while no survivor has the decision.
 The decided ring still counts too, because surviving acceptors can decide it again. `simulator_rejects_the_loss_of_a_ring_after_a_power_loss_in_the_previous_one` has a history that fails, 5 ms later.
+
+**Review.** A model that wrote none of it accepts this excuse. The surviving member cannot tell whether its proposal was decided, so a majority of the only ring that it knows has failed.
+
+## Changes with the backfill, the late acknowledgements and the eviction of prefix subscribers
+
+The same reviewer read every changed test against d7cc119e, and ran no mutation. `crates/checker`, `crates/audit` and the workload files are unchanged. No test or mutation was removed.
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `history_survives_a_pause_of_a_whole_holder_group` | No longer an expected failure. It also checks the clients' history | Stricter, with the same faults |
+| `lossy_leaf_is_suspended_within_1_s_with_any_seed` (expected failure) | 400 seeds instead of 100, because the first 100 now pass | As strict: the limit and those seeds remain |
+| `constant_delay_of_a_busy_host_leaves_a_useful_window` | Replaced by `delay_of_busy_hosts_leaves_a_large_window`, whose model has a queue of replies | Stricter: the same case and minimum, three more delays, and a limit for the median |
+| `queue_of_a_slow_link_stays_short` | The same new model | As strict: the same rates and limits |
+| `resuming_clients_get_the_messages_of_the_warm_up` | The host model spreads a host's resumptions over 0.5 s, which were simultaneous | **A milder load,** with the same assertions. It injects no fault. Replay times from the model before and after this change are not comparable |
+| The host model's `kill` | Clients reconnect after the restart | A higher load. The assertions are the same |
+| The simulator's `evict_subscriber` (new) | Ends the connection as a slow reader | No new excuse: the checker still accepts `slow_reader` only for a client that the test declares slow |
+| The mutations' runner | Runs the tests that `tests.txt` lists for a patch, and no longer all tests | Stricter: a failure of an unrelated test does not count |
+| `tests.txt` (new) | The tests listed for about 25 mutations were replaced, at least in part because those mutations had survived | **Not verified here.** A test that passes under its rule's mutation does not cover that rule |
+| `no-cluster-check`, `no-consumed-position`, `no-follower-silence`, `skipped-payload` | Follow renamed or moved code | As strict, by reading |
+| `run-tests`, `.ci/campaign` | Run the simulator beside the other tests, and the ignored tests of every package | No test is omitted |
+| The C library's `interface_test.c` | Two checks of a receive's timeout skip `progress` events, which the new resuming variants get | As strict for the other variants, whose connections do not subscribe |
+| The example of a hello in Java and TypeScript, Go's mock daemon, `test_recipes.py` | Follow the new capability, and select samples by test name | As strict |
+
+Four tests were new, and changed after their first commit.
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter` | A pause of 130 ms instead of 170 | **Restored:** it has both, and passes |
+| `upstream_that_is_cut_off_during_a_reformation_suspends_no_leaf` | Outages of 135, 150 and 170 ms replaced those of 40, 60 and 100 | **Restored:** it has all eight, and passes |
+| `leaf_that_delays_safe_messages_keeps_its_upstream_when_followers_are_added` | 39 hosts instead of 24, paused followers instead of crashed ones, three choices of the late leaves, and a wait of up to 100 ms until every leaf reports an upstream | Stricter: it now requires that other leaves have moved. The case with a crash is gone |
+| Java's `ResumptionTest` | After a failed flush it requires a send to reach the daemon, and no longer only a member | Stricter |

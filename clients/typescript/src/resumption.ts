@@ -24,7 +24,7 @@ function isElection(target: Target): boolean {
 export class Resumption implements PendingFrames {
   /** Where the next connection's messages begin. */
   start: Start = "now";
-  /** The ids of the sends that were last given up. Each unknown outcome has another array. */
+  /** The ids of the sends that were last discarded. Each unknown outcome has another array. */
   unknownSends: readonly number[] = [];
 
   /** The first frames of the current connection that it has yet to accept. */

@@ -33,7 +33,7 @@ export class SendLog {
     return this.nextSendId - this.#unsentFrames.length;
   }
 
-  /** Returns whether every send is known to be ordered, or was given up. */
+  /** Returns whether every send is known to be ordered, or was discarded. */
   isConfirmed(session: Session): boolean {
     this.#removeConfirmedSends(session);
     return this.#submitted.length + this.#unsentFrames.length === 0;

@@ -273,16 +273,16 @@ fn admission_depends_on_every_entry_of_a_long_list() {
         let mut simulation = build_simulation(62, 0);
         let mut sorted_hosts = Vec::from_iter(0..62);
         sorted_hosts.sort_by_key(HostIndex::to_string);
-        let join_request = sorted_hosts[3];
+        let joining_host = sorted_hosts[3];
         let is_listed = |&(index, _): &(usize, HostIndex)| listed_racks.contains(&(index % 4));
         let hosts = Vec::from_iter(sorted_hosts.into_iter().enumerate().filter(is_listed).map(|(_, host)| host));
-        let running_hosts = Vec::from_iter(hosts.iter().copied().filter(|&host| host != join_request));
+        let running_hosts = Vec::from_iter(hosts.iter().copied().filter(|&host| host != joining_host));
         configure_cluster(&mut simulation.cluster, &running_hosts, &hosts, &hosts);
         start_daemons(&mut simulation, &running_hosts);
         wait_for_cluster(&mut simulation, &running_hosts, 2 * SECOND);
-        simulation.cluster.start_daemon(join_request);
+        simulation.cluster.start_daemon(joining_host);
         simulation.run_for(SECOND);
-        assert_eq!(simulation.cluster.get_status(join_request).state, expected_state, "racks {listed_racks:?}");
+        assert_eq!(simulation.cluster.get_status(joining_host).state, expected_state, "racks {listed_racks:?}");
     }
 }
 

@@ -148,16 +148,18 @@ fn steal_time_under_load_moves_a_follower_but_no_member() {
 /// Bug 2367.
 #[test]
 fn short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter() {
-    let mut parameters = build_parameters(HOST_COUNT);
-    parameters.network.jitter = 12 * MILLISECOND;
-    let mut loaded = LoadedCluster::load_simulation(start_cluster(parameters, |_| true), build_workload(1000));
-    loaded.simulation.run_for(SECOND);
-    let cluster = &mut loaded.simulation.cluster;
-    let fault = cluster.inject_fault(Fault::Pause(cluster.list_hosts_with_role(Role::Replica)[..1].to_vec()));
-    loaded.simulation.run_for(130 * MILLISECOND);
-    loaded.simulation.cluster.heal_fault(fault);
-    loaded.simulation.run_for(SECOND);
-    loaded.finish_run().assert_only_affected(&[]);
+    for pause_ms in [130, 170] {
+        let mut parameters = build_parameters(HOST_COUNT);
+        parameters.network.jitter = 12 * MILLISECOND;
+        let mut loaded = LoadedCluster::load_simulation(start_cluster(parameters, |_| true), build_workload(1000));
+        loaded.simulation.run_for(SECOND);
+        let cluster = &mut loaded.simulation.cluster;
+        let fault = cluster.inject_fault(Fault::Pause(cluster.list_hosts_with_role(Role::Replica)[..1].to_vec()));
+        loaded.simulation.run_for(pause_ms * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(fault);
+        loaded.simulation.run_for(SECOND);
+        loaded.finish_run().assert_only_affected(&[]);
+    }
 }
 
 /// Another third of the hosts is 1.6 times as fast as the others in each period.

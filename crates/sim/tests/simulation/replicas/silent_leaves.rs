@@ -60,7 +60,7 @@ fn leaf_that_fails_with_a_member_is_suspended_within_the_silence_limit_after_it(
 
 #[test]
 fn upstream_that_is_cut_off_during_a_reformation_suspends_no_leaf() {
-    for outage_ms in [80, 120, 135, 150, 170] {
+    for outage_ms in [40, 60, 80, 100, 120, 135, 150, 170] {
         let mut cluster = start_loaded_cluster(24);
         let (leaf, upstream) = find_sharing_leaf(&cluster);
         let feeder = cluster.simulation.cluster.list_feeders()[&upstream];

@@ -27,7 +27,7 @@ final class Resumption implements PendingFrames {
   /** Where the next connection's messages begin. */
   Start start = Start.NOW;
 
-  /** The ids of the sends that were last given up. Each unknown outcome has another list. */
+  /** The ids of the sends that were last discarded. Each unknown outcome has another list. */
   List<Long> unknownSends;
 
   private final Memberships memberships;

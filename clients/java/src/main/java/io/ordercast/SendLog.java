@@ -32,7 +32,7 @@ final class SendLog {
     this.keepsFrames = keepsFrames;
   }
 
-  /** Returns whether every send is known to be ordered, or was given up. */
+  /** Returns whether every send is known to be ordered, or was discarded. */
   boolean isConfirmed(Session session) {
     removeConfirmedSends(session);
     return submitted.isEmpty() && unsentFrames.isEmpty();
