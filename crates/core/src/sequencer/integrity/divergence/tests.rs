@@ -94,6 +94,19 @@ fn sequencer_has_diverged_once_half_of_the_ring_differs_and_removes_no_daemon() 
 }
 
 #[test]
+fn verdict_remains_after_the_differing_members_have_left_the_ring() {
+    for differing in [&[2][..], &[2, 3]] {
+        let mut sequencer = build_sequencer(3);
+        run_checkpoint(&mut sequencer, differing, &[]);
+        let is_diverged = differing.len() == 2;
+        assert_eq!(sequencer.find_divergence(1).is_some(), is_diverged);
+        let (members, retired, reason) = (vec![1], Vec::new(), ReformationReason::TokenTimeout);
+        sequencer.apply_control(ControlRecord::RingChange(RingChange { epoch: 2, reason, members, retired }));
+        assert!(sequencer.find_divergence(1) == is_diverged.then_some(Divergence::Reported));
+    }
+}
+
+#[test]
 fn copy_decides_no_verdict_until_a_checkpoint_has_confirmed_it() {
     for is_confirmed in [true, false] {
         let mut sequencer = build_sequencer(3);
