@@ -49,7 +49,7 @@ That load then used 3.2 to 3.5 cores for 52,000 datagrams/s. The profile was fla
 | Option | Result |
 | --- | --- |
 | One ping for five rounds while traffic is light, no ping is lost and some peer answers within 2 ms | 3.5 to 2.7 cores, and 42,000 datagrams/s. But the first lost ping came late, and `lossy_replica_loses_its_role` exceeded its limit of 1 s |
-| The same, and three retransmissions or requests for them between two pings end it (chosen) | That test's replicas lose their role after 0.5 to 0.6 s |
+| The same, and three retransmissions or requests for them between two pings end it (chosen) | That test's replicas lose their role after 0.5 to 0.6 s. Two later runs on a busy machine used 3.1 cores, for about 40,000 datagrams/s |
 | The leader holds the token as soon as all is committed | Not built. The token already moves 60% of the time, so by calculation that saves 2,000 datagrams/s, and a lost announcement of a commit would cost up to 25 ms |
 | A least time between rotations | Not built. 3 ms would save about 5,000 datagrams/s, and add half to the latency |
 
