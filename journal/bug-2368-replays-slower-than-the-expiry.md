@@ -23,7 +23,18 @@ A range is that of three seeds, and the other figures have one. The times includ
 3. A source whose survey had an unusually short round trip timed out with every page.
 4. A handover ended after 1 s without a complete segment, although its pages were arriving. That lost one copy of the shard. Each page now counts as progress.
 
-**Cost.** Jitter hides a part of a slow link's queue. In the window's unit test, a link of 16 Mbit/s with delays of up to 30 ms has a median queue of 45 ms, against 16 ms without them.
+**The test of a halving** first compared the least delays. Those also fall by chance and with the page's size, so a handover, which has one source, kept a small window. The regression test failed after an unrelated change of timing.
+The table has that test with 20 seeds, and a model of the window alone that copies 1.4 MB with delays of up to 60 ms, at its worst base round trip.
+
+| A delay is the reads' own if the halving shortens | Seeds that fail | The model's p99 |
+| --- | --- | --- |
+| The least delay by an eighth | 6 | 12.2 s |
+| The mean delay by three eighths | 2 | 3.8 s |
+| The mean delay by half of the round trip, as on a full link | 0, but the unit test of a slow link with jitter failed | 2.7 s |
+| **The mean delay by a third of the round trip, or to a quarter** | 0 | 2.8 s |
+
+**Cost.** Jitter hides a part of a slow link's queue. In that model, a link of 16 Mbit/s with delays of up to 30 ms has a window of 70 ms in the median, against 16 ms without them.
+The constants were chosen with that unit test, which has little margin. The other figures here and in [the history's entry](history.md#after-bug-2368) precede this change.
 
 **Changes without a measured gain.**
 

@@ -30,16 +30,21 @@ struct Step {
     reply_count: u32,
     /// The least delay on a path, and the least wait at a server.
     min_delays: Option<[Duration; 2]>,
+    /// The sums of the delays on the paths, and of the whole round trips.
+    totals: [Duration; 2],
 }
 
 /// The result of the last step.
 #[derive(Clone, Copy)]
 enum Trend {
     Growing,
-    /// Its delay was above the target. The next step must confirm that.
+    /// Its least delay was above the target. The next step must confirm that.
     Late,
-    /// The window has halved at this delay.
-    Halved(Duration),
+    /// The window has halved at this mean delay above the base, and this mean round trip.
+    Halved {
+        delay: Duration,
+        round_trip: Duration,
+    },
 }
 
 pub(super) struct Window {
@@ -47,7 +52,7 @@ pub(super) struct Window {
     pub byte_count: usize,
     pub budget: Budget,
     pub bytes_per_second: u64,
-    /// The part of the paths' delay that the reads do not cause.
+    /// The part of the paths' mean delay that the reads do not cause.
     base_delay: Duration,
     /// The recent mean of the whole delay. It extends the timeouts, because a path's shortest round trip can be far below its usual one.
     pub mean_delay: Duration,
@@ -98,26 +103,39 @@ impl Window {
         let min_delays = step.min_delays.map_or(delays, |min| [0, 1].map(|index| min[index].min(delays[index])));
         (step.page_bytes, step.reply_count) = (step.page_bytes + page_bytes, step.reply_count + 1);
         step.min_delays = Some(min_delays);
+        step.totals = [step.totals[0] + delays[0], step.totals[1] + (now - sent_at).saturating_sub(delays[1])];
         if step.page_bytes >= self.byte_count && step.reply_count >= MIN_STEP_REPLY_COUNT {
+            let means = step.totals.map(|total| total / step.reply_count);
             self.step = Step::default();
-            self.byte_count = self.compute_next_size(now, min_delays).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            let byte_count = self.compute_next_size(now, min_delays, means);
+            self.byte_count = byte_count.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }
     }
 
-    fn compute_next_size(&mut self, now: Time, [path_delay, queue_delay]: [Duration; 2]) -> usize {
+    fn compute_next_size(
+        &mut self,
+        now: Time,
+        [path_delay, queue_delay]: [Duration; 2],
+        [mean_delay, round_trip]: [Duration; 2],
+    ) -> usize {
         let (target_delay, excess_delay) = (self.get_target_delay(), path_delay.saturating_sub(self.base_delay));
-        self.base_delay -= self.base_delay.saturating_sub(path_delay) / 8;
+        let mean_excess = mean_delay.saturating_sub(self.base_delay);
+        self.base_delay -= self.base_delay.saturating_sub(mean_delay) / 2;
         let previous_trend = std::mem::replace(&mut self.trend, Trend::Growing);
-        if let Trend::Halved(previous_delay) = previous_trend {
-            self.is_near_capacity = 8 * excess_delay <= 7 * previous_delay;
+        if let Trend::Halved { delay: previous_delay, round_trip } = previous_trend {
+            // On a full link, the round trip halves with the window until the queue is empty. Other delays fall less, by
+            // chance or with the page's size.
+            self.is_near_capacity =
+                mean_excess <= previous_delay.saturating_sub(round_trip / 3).max(previous_delay / 4);
             if !self.is_near_capacity {
-                self.base_delay += excess_delay.min(previous_delay);
+                self.base_delay += mean_excess.min(previous_delay);
                 return 2 * self.byte_count;
             }
         }
         if excess_delay > target_delay {
             let is_confirmed = !matches!(previous_trend, Trend::Growing);
-            (self.trend, self.late_at) = (if is_confirmed { Trend::Halved(excess_delay) } else { Trend::Late }, now);
+            (self.trend, self.late_at) =
+                (if is_confirmed { Trend::Halved { delay: mean_excess, round_trip } } else { Trend::Late }, now);
             return self.byte_count >> u32::from(is_confirmed);
         }
         let grown_bytes = self.byte_count + self.byte_count / if self.is_near_capacity { 4 } else { 1 };
