@@ -253,9 +253,12 @@ fn payload_that_a_full_holder_refuses_still_has_commit_copies_copies() {
     cluster.impair_links(LinkRule::impair_outbound(&[cluster.sender.upstream], Filter::Kind("FeedUp"), BLOCKED));
     cluster.send_agreed_messages(40, 10_000);
     cluster.run_for(40 * MILLISECOND);
-    assert!(cluster.get_counters(full_host).stored_payload_count < 10);
-    let copy_count: u64 = cluster.followers.iter().map(|&host| cluster.get_counters(host).stored_payload_count).sum();
-    assert!(copy_count >= 40 * COMMIT_COPIES as u64, "copy_count = {copy_count}");
+    // The intake's window limits how many payloads the upstream has taken.
+    let count_payloads = |host| cluster.get_counters(host).stored_payload_count;
+    let (payload_count, full_count) = (count_payloads(cluster.sender.upstream), count_payloads(full_host));
+    assert!(payload_count >= 20 && full_count < 10, "payload_count = {payload_count}, full_count = {full_count}");
+    let copy_count: u64 = cluster.followers.iter().copied().map(count_payloads).sum();
+    assert!(copy_count >= payload_count * COMMIT_COPIES as u64, "{copy_count} copies of {payload_count} payloads");
     cluster.finish_run();
 }
 
