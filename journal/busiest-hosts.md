@@ -71,10 +71,11 @@ With it, `cloud` hosts have 24 / 43 ms for agreed and 49 / 74 for safe messages 
 
 ## A ring member's pushes
 
-A member pushed one column of its own clients' payloads. It has so few that nearly each push was a batch, while its backups are a whole group of followers, which push to every column anyway. So it now takes only a column that they leave free.
+A member pushed one column of its own clients' payloads. It has so few that nearly each push was a batch, while its backups are a whole group of followers, which push to every column anyway. With 51d53ae2, it took only a column that they left free.
 
 In one run of `contended` at 150,000 sends/s, a member's batches on links fell from 774 to 440 per second. Those had carried acknowledgements, so its total fell only from 4,902 to 4,658. A follower's stayed at 4,240.
 The p99 went from 89 / 163 to 85 / 148 ms, agreed / safe, which is within the noise.
+That commit is reverted. When 12 followers were cut off together, a safe message waited 139 ms instead of 105, probably for the fetch of a payload that only those would have pushed.
 
 ## Not built, or not kept
 

@@ -105,12 +105,10 @@ impl Batch {
     ) -> Self {
         let (sequencer, position) = (peers.sequencer, peers.sequencer.position);
         let byte_count = submissions.iter().map(|submission| submission.records.len()).sum();
-        // Each push of a ring member would be a batch of its own, whereas its backups push to those replicas anyway.
-        let is_spare = sequencer.replicas.holders.spares.contains(&peers.slot);
         let own_copy = BackupCopy {
             slot: peers.slot,
             address: context.config.address,
-            column: (!is_spare).then(|| backups.columns.get_column(peers.slot)),
+            column: Some(backups.columns.get_column(peers.slot)),
             is_extra: false,
             state: CopyState::Held,
         };
@@ -140,14 +138,9 @@ impl Batch {
                 }
             }
         }
+        let own_column = batch.copies.first().and_then(|copy| copy.column);
         let is_hedged = batch.extra_attempt_count > 0 && byte_count <= MAX_HEDGED_BYTES;
         batch.add_copies(context, peers, backups, batch.count_required_copies(context) + usize::from(is_hedged));
-        let free_column = batch.find_free_column();
-        let own_copy = batch.copies.first_mut().filter(|copy| copy.slot == peers.slot);
-        let own_column = own_copy.and_then(|copy| {
-            copy.column = copy.column.or(free_column);
-            copy.column
-        });
         for message in batch.iterate_messages() {
             let recipients = batch.select_recipients(message, own_column);
             peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
@@ -238,10 +231,8 @@ impl Batch {
         if !self.is_released {
             self.add_copies(context, peers, backups, self.count_required_copies(context));
         }
-        let own_slot = peers.slot;
-        let is_unused = |copy: &BackupCopy| is_held(copy.state) && copy.column.is_none() && copy.slot != own_slot;
         while let Some(column) = self.find_free_column()
-            && let Some(index) = self.copies.iter().position(is_unused)
+            && let Some(index) = self.copies.iter().position(|copy| is_held(copy.state) && copy.column.is_none())
         {
             self.copies[index].column = Some(column);
             self.send_copy(peers, &self.copies[index]);

@@ -104,18 +104,3 @@ fn silent_recipient_delays_other_messages_little() {
     let waits = list_waits(&cluster.finish_run(), sender, recipient);
     assert!(waits.len() == 80 && waits.iter().all(|&wait| wait < 15 * MILLISECOND), "waits = {waits:?}");
 }
-
-#[test]
-fn backups_of_a_ring_member_send_all_of_its_pushes() {
-    let mut cluster = ReplicaCluster::start_default();
-    let (member, followers) = (cluster.ring[1], cluster.followers.clone());
-    let recipients = Vec::from_iter(followers.iter().map(|&host| cluster.add_recipient(host)));
-    cluster.sender = cluster.connect_client(member, "origin");
-    let sender = cluster.sender;
-    cluster.send_agreed_messages(10, 200);
-    cluster.run_for(SUSPENSION_TIME);
-    assert_eq!(cluster.get_counters(member).payload_push_count, 0);
-    assert_eq!(followers.iter().map(|&host| cluster.get_counters(host).payload_fetch_count).sum::<u64>(), 0);
-    let outcome = cluster.finish_run();
-    assert!(recipients.iter().all(|&recipient| list_waits(&outcome, sender, recipient).len() == 10));
-}
