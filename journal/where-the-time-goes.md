@@ -184,3 +184,14 @@ The traces also showed that every leaf that was suspended as late counted as bei
 ## Earlier backups and fewer pings
 
 **Question.** The model does not show a host's tunnel or its waits for a core well. Do the followers' earlier backups, the longer batches of a replica that waits for a core, and the direct acknowledgements change a follower's CPU time or the latency on real hosts? 64 hosts with 40 replicas suffice for that.
+
+Seven alternated pairs of 12 to 15 s at 70,000 sends/s, unchecked, showed no cost, and no gain beyond the noise. The longer batches and the fewer pings were in the second build too.
+
+| Build | A follower's daemon, cores | Agreed p99: median, worst | Safe p99 |
+| --- | --- | --- | --- |
+| 3b2cb2bd | 0.38 to 0.43 | 92, 208 | 281, 461 |
+| 34a6ee5c | 0.40 to 0.43 | 77, 158 | 175, 270 |
+
+## The last check
+
+**Question.** Does the final build pass three checked runs of 60 s on 400 hosts, and one with faults? How does it compare with the probe on the same hosts, and do 180,000 sends/s, a zone's failure and weak uplinks hold?
