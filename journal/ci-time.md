@@ -21,3 +21,4 @@
 ## Result
 
 Without the idle policy, a run with installed tools took 977 s: the builds and linters 118 s, the tests 681 s, the benchmarks 145 s and the installations 33 s. More tests then raised that to between 1,030 and 1,100 s.
+With it, the builds and linters took 133 s and the tests 449 s, of which the simulator's ran for 326 s beside the others. Three simulations failed in that run, so it has no time for the later steps.

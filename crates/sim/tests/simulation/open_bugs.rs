@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ordercast_core::status::Role;
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, WorkloadParameters};
+use ordercast_sim::{
+    Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, TraceLevel, WorkloadParameters, run_seed,
+};
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
@@ -153,4 +155,18 @@ fn upstream_backs_off_from_a_policer_on_its_leaf() {
 #[should_panic(expected = "the policer dropped over a fifth")]
 fn leaf_backs_off_from_a_policer_on_its_uplink() {
     assert_backoff_from_policer(false);
+}
+
+/// Bug 2473. The link of the subscriber's upstream is full, and that of its own host is not.
+#[test]
+#[should_panic(expected = "it was not a slow reader")]
+fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
+    run_seed(7_300_007_446, TraceLevel::Off);
+}
+
+/// Bug 2470. Two daemons each have two long replays at different positions.
+#[test]
+#[should_panic(expected = "timed out waiting until every request is ordered")]
+fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
+    run_seed(7_300_005_270, TraceLevel::Off);
 }
