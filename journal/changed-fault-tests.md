@@ -149,6 +149,7 @@ The ring was lost, as documented, but P6.4 found no cause. A power loss now also
 The decided ring still counts too, because surviving acceptors can decide it again. `simulator_rejects_the_loss_of_a_ring_after_a_power_loss_in_the_previous_one` has a history that fails, 5 ms later.
 
 **Review.** A model that wrote none of it accepts this excuse. The surviving member cannot tell whether its proposal was decided, so a majority of the only ring that it knows has failed.
+A second review accepts it too, and notes that it reads the installed ring of the first 12 active daemons. So it also applies while a survivor has the decision but has not installed it. It excuses no lost message.
 
 ## Changes with the backfill, the late acknowledgements and the eviction of prefix subscribers
 

@@ -694,13 +694,46 @@ A leaf that can send but not receive is reported as `large_datagrams_lost`, and 
 
 ## Resumption
 
-The recorder was extended with 15 checks of cursors, replays, resends and prefixes, each with a history that fails it. Its runs and a review of the code found bugs 2360 to 2365.
-The last run was on 20c186d6, for 900 s with seed 7001, 24 daemons, 20 replicas, 839 faults and 461,000 resuming sends. It **failed**, without a lost, repeated or misordered message. It could not verify 122 sends near reported gaps.
+A second record check, which is not in this repository, runs daemons in network namespaces and records every call and event of its clients. It has 19 checks of the tail, cursors, replays, resends and prefixes, besides 34 of the other guarantees.
+Each of 71 corruptions of a history fails its check, and each of the 19 has one. The resuming clients run through the conformance drivers. They also change their targets, and continue from their cursors in a new process on another daemon.
+
+### The check of e6d4c50c
+
+The run took 915 s with the seed 380946, 24 daemons and 20 replicas, on six cores that it shared with other tests. It had 527 faults, 6 generations, and 24 resuming clients in Rust, Python, Go, Java, C and TypeScript.
+Those sent 113,000 messages and received 1.7 million, of which 290,000 were replayed. The plain clients received 3.4 million events.
+
+It **failed, and found one wrong answer:** [a replay from the oldest position can omit stored messages](bug-2363-oldest-omits-silent-holders.md). No live message, resend or replay from a cursor was lost, repeated or misordered.
+Of the resuming clients' sends, 1,019 reached no client and had an unknown outcome or no flush. Only 6 messages were in the tail of a plain client, against 372 in four earlier runs that passed the same checks.
 
 | Failed check | Count | Cause |
 | --- | --- | --- |
-| A history that is too short | 4 | Probably bug 2364: each gap starts at a partition of five daemons |
-| A refusal's cause | 13 | Not traced. Two clients in an outage, probably with full sockets |
-| A fault's views, and its wait | 1 each | Not traced. A suspension took 1.6 s, and a safe message 1.7 s |
-| A slow reader's unread bytes | 2 | Probably the documented allowance for lag |
-| The recording | 1 | The Python recorder did not catch an error of `close` |
+| The reach of a replay from the oldest position | 3 | The product: bug 2363. Each began while two racks could not reach each other, and waited for 12 to 15 s. One omitted the whole history |
+| The same | 1 | The check measures from the connect. After that wait, the omitted messages were 59 s old |
+| No disconnect within `removal_timeout` | 4 | The scenario. It isolates one daemon until the others adopt a host that is not running. That took 10 s (bug 1634), so the notices were due |
+| A notice within 13 s | 16 | The limit predates the tail. They took up to 13.07 s, with its documented wait of 3 s |
+| A stalled reader's unread bytes | 2 | The limit predates the allowed lag. They were above their limits for 1.2 and 2.7 s, in pauses that overlapped the 5 s after a daemon's suspension or resumption |
+| A removal within 11.38 s | 1 | 11.98 s. Probably stalls of the ring on busy cores, which postpone a removal. Earlier runs took up to 12.4 s on three saturated cores, and at most 10.4 s in four faults with a fifth to a half of their load |
+| A median wait of 260 ms at a ring member's failure | 2 | 292 ms for agreed messages and 338 ms for safe ones, of three failures. Probably the busy cores. Not traced further |
+
+No limit of the check was changed. The scenarios were corrected after earlier runs: one took a brief suspension for a refused reload, those with a new generation ended before the tail's notice, and two now record that a stop has extended an absence beyond `removal_timeout`.
+The check of refusals now counts the resuming clients' sends. A run on 20c186d6 had failed it 13 times. That record is lost, and no later run has failed it.
+
+### Threads and the command
+
+These ran on a91c5c46. After it, the libraries changed only in two lines of TypeScript.
+
+| Test | Result |
+| --- | --- |
+| Six threads or tasks share one resuming connection, with timeouts, cancellations and messages of up to 1 MB, through 28 crashes, stops and pauses of its daemon. Go, Java, TypeScript, Python, and C with both transports | The connection and a client of another daemon received exactly the 39,274 accepted sends, in the order of their ids |
+| `send --reconnect` and `listen --reconnect`, through 25 crashes and stops | All 40,000 lines, once and in order |
+
+### 3ef1fb0 against the new daemons
+
+| Part | Result |
+| --- | --- |
+| Its Rust and Python libraries in the record check, against d7cc119e | Passed, with 19 faults |
+| Its conformance suite, against e6d4c50c, with the election tests in two of six implementations | 396 passed, and 29 failed. 25 forge a token or a lease, or compare a claim's bytes, which the daemon now replaces or limits. 4 expect a stopping daemon to wait for its reader, and pass without that assertion: the reader gets every message from the backlog file |
+| Its command | `wait`, `status`, `hosts`, `groups`, `clients`, `send`, `listen`, `reload` and `top` work. **`clients --cluster` fails,** because its query was removed |
+| Its files | Its key file, its example and a file with hosts, failure domains and access rules are accepted. **The Debian package's default file is refused,** because it lacks `hosts` |
+
+The changelog lists both failures.

@@ -402,6 +402,22 @@ fn oldest_position_waits_only_for_holders_that_it_needs() {
     }
 }
 
+/// Bug 2363. The holders stay active, and have the history.
+#[test]
+#[should_panic(expected = "omits stored messages")]
+fn oldest_position_reports_holders_that_stay_unreachable() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
+    let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let replay = cluster.start_replay(leaf, None, ALL_GROUPS);
+    cluster.simulation.run_for(15 * SECOND);
+    cluster.simulation.cluster.heal_fault(fault);
+    let result = cluster.wait_for_results(&[replay])[0];
+    assert!(result.gap.is_some() || result.start_position <= cluster.cursor, "{result:?} omits stored messages");
+    cluster.simulation.finish_run();
+}
+
 /// Injects the fault of all followers for `duration`, while their messages are in flight.
 fn suspend_followers(cluster: &mut HistoryCluster, build_fault: fn(Vec<HostIndex>) -> Fault, duration: Duration) {
     cluster.simulation.get_workload_mut().mean_interval = MILLISECOND / 10;
