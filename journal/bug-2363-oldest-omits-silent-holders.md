@@ -6,6 +6,6 @@
 
 **Fix.** A result counts at once if every daemon has answered, or if it is no later than what has expired anyway. Otherwise the search is repeated for up to `removal_timeout`, like a replay from a cursor. One silent holder thus causes no wait.
 
-**Open: holders that stay unreachable.** After that wait, `Replay::set_start` takes the result although it is not final, and reports no gap. That is right for crashed holders, which are removed by then, but not for active ones behind a partial partition.
+**Holders that stay unreachable.** After that wait, `Replay::set_start` took the result although it was not final, and reported no gap. That is right for crashed holders, which are removed by then, but not for active ones behind a partial partition.
 [The last check](independent-check.md#resumption) found it. With 24 daemons, and a reader's daemon that reached 4 of the others, `listen --oldest` printed none of 600 messages in two of three runs, and all without the fault.
-`oldest_position_reports_holders_that_stay_unreachable` is its expected failure. Ending such a replay with `lost` was not tried.
+Such a replay now ends with `lost`. The 15-minute check was not repeated after that change.

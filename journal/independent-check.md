@@ -702,7 +702,7 @@ Each of 71 corruptions of a history fails its check, and each of the 19 has one.
 The run took 915 s with the seed 380946, 24 daemons and 20 replicas, on six cores that it shared with other tests. It had 527 faults, 6 generations, and 24 resuming clients in Rust, Python, Go, Java, C and TypeScript.
 Those sent 113,000 messages and received 1.7 million, of which 290,000 were replayed. The plain clients received 3.4 million events.
 
-It **failed, and found one wrong answer:** [a replay from the oldest position can omit stored messages](bug-2363-oldest-omits-silent-holders.md). No live message, resend or replay from a cursor was lost, repeated or misordered.
+It **failed, and found one wrong answer:** [a replay from the oldest position could omit stored messages](bug-2363-oldest-omits-silent-holders.md), which was fixed afterwards. No live message, resend or replay from a cursor was lost, repeated or misordered.
 Of the resuming clients' sends, 1,019 reached no client and had an unknown outcome or no flush. Only 6 messages were in the tail of a plain client, against 372 in four earlier runs that passed the same checks.
 
 | Failed check | Count | Cause |

@@ -404,7 +404,6 @@ fn oldest_position_waits_only_for_holders_that_it_needs() {
 
 /// Bug 2363. The holders stay active, and have the history.
 #[test]
-#[should_panic(expected = "omits stored messages")]
 fn oldest_position_reports_holders_that_stay_unreachable() {
     let mut cluster = HistoryCluster::start_default(build_follower_parameters());
     let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
@@ -415,6 +414,22 @@ fn oldest_position_reports_holders_that_stay_unreachable() {
     cluster.simulation.cluster.heal_fault(fault);
     let result = cluster.wait_for_results(&[replay])[0];
     assert!(result.gap.is_some() || result.start_position <= cluster.cursor, "{result:?} omits stored messages");
+    cluster.simulation.finish_run();
+}
+
+/// Bug 2363. No page is read, because no message precedes the join.
+#[test]
+fn oldest_position_of_an_idle_cluster_ends_as_lost_if_its_holders_stay_unreachable() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+    cluster.simulation.get_workload_mut().mean_interval = 100 * SECOND;
+    cluster.simulation.run_for(SECOND);
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
+    let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let replay = cluster.start_replay(leaf, None, ALL_GROUPS);
+    cluster.simulation.wait_until("the replay ends", 30 * SECOND, |cluster| cluster.get_replay_end(replay).is_some());
+    assert_eq!(cluster.simulation.cluster.get_replay_end(replay).unwrap().err(), Some(HistoryGap::Lost));
+    cluster.simulation.cluster.heal_fault(fault);
     cluster.simulation.finish_run();
 }
 

@@ -135,11 +135,13 @@ impl Replay {
     }
 
     /// Takes the result of a search for the oldest position. Unless that `is_final`, a daemon that has not answered can have
-    /// older messages, and the search is repeated until that daemon would have been removed.
+    /// older messages, and the search is repeated until that daemon would have been removed. If it remains, the replay fails.
     pub fn set_start(&mut self, context: &Context, position: u64, is_final: bool) {
         let first_at = self.failure.map_or(context.now, |failure| failure.first_at);
-        if is_final || context.now - first_at >= context.get_absence_limit() {
+        if is_final {
             (self.span.after, self.needs_start) = (position.min(self.span.through), false);
+        } else if context.now - first_at >= context.get_absence_limit() {
+            self.gap = Some(HistoryGap::Lost);
         } else {
             self.failure = Some(Failure::new(context, first_at));
         }
