@@ -41,3 +41,5 @@ A trace of the scores in `measured` with seed 1 showed why the members take so l
 None was kept. On real hosts with steal time the median is as high, and the excuse probably prevents reformations without a fault there.
 
 **Not tried.** A relay as a member's first successor, because it has shown the higher rate. Transfers that outlast a reformation.
+
+**On 400 real hosts** it is worse than in the model: [no recovery within 20 s](where-the-time-goes.md#the-last-check). That cap also limited the downlinks.

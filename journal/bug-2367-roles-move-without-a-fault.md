@@ -11,6 +11,8 @@
 | The margin was zero in a new epoch and on a new stream, and a former follower had half the late period | Two demoted followers were suspended when their lag was back at 18 and 54 ms | The margin outlasts the epoch, and uses the upstream's shortest round trip. The period is halved only after a loss. This has no test |
 | Members were exchanged for steal time, which soon moves on | Up to five times a minute | With clients, the gain must also hold without the steal time and the run queue |
 
-**What remains.** About once in a minute, a member's host loses 0.7 to 1.3 of its 2 cores. The member then stalls the token or is slow, and is replaced. That is a failure of the host which no fault log has, so the checker, which is unchanged, reports it. [Keeping such replicas](where-the-time-goes.md#without-role-changes) collapsed the cluster.
+**Result.** [Four checked runs](where-the-time-goes.md#the-last-check) at 150,000 sends/s then passed, one of them with faults. One at 180,000 did not.
+
+**What remains.** On the hosts of the traces, about once in a minute, a member's host loses 0.7 to 1.3 of its 2 cores. The member then stalls the token or is slow, and is replaced. That is a failure of the host which no fault log has, so the checker, which is unchanged, reports it. [Keeping such replicas](where-the-time-goes.md#without-role-changes) collapsed the cluster.
 
 **Not built.** No suspension for lateness while another daemon is silent: it would hide the causes above, and let a late leaf delay safe messages for the whole outage.

@@ -143,7 +143,7 @@ The first run, as the median host, the 90th percentile and the last host:
 | The daemon waits for a core, in s/s | 0.32, 0.36, 0.36 | 0.24, 0.32, 0.40 | 0.02, 0.07, 0.18 |
 | Batches/s | 4,500, 4,500, 4,500 | 4,200, 4,700, 5,000 | 260, 320, 420 |
 
-## What stands in the way
+## What stood in the way then
 
 The typical agreed message takes 1.9 times the limit on good hosts, and 2.6 times on poor ones. A safe one takes 4 to 7 times.
 
@@ -195,3 +195,48 @@ Seven alternated pairs of 12 to 15 s at 70,000 sends/s, unchecked, showed no cos
 ## The last check
 
 **Question.** Does the final build pass three checked runs of 60 s on 400 hosts, and one with faults? How does it compare with the probe on the same hosts, and do 180,000 sends/s, a zone's failure and weak uplinks hold?
+
+The build is e6d4c50c with fat LTO, on new hosts that lost 65 to 81 cores to steal time. The five runs of the probe alternated with ours.
+
+| Run | Agreed | Safe | Reformations, suspensions, demotions as slow | Checker |
+| --- | --- | --- | --- | --- |
+| The limit | 16 | 24 | | |
+| The probe, four runs | 50 to 94 / 361, and three times over 500, with 0.5 to 2.3% lost | | | |
+| The probe's fifth run | 75% lost, so it does not count | | | |
+| 150,000 sends/s, seed 91701 | 34 / 86 | 96 / 477 | 0, 0, 13 | Passed |
+| Seed 91702 | 34 / 80 | 96 / 352 | 0, 1, 10 | Passed |
+| Seed 91703 | 32 / 72 | 90 / 391 | 0, 0, 9 | Passed |
+| `torvane-faults.toml`, 70 s | 36 / 155 | 96 / 631 | 9, 23 and at least 8. Only the targets were suspended | Passed |
+| 180,000 sends/s | 46 / 157 | 137 / 508 | 3, 0 | **Violates P10.3** |
+| A zone crashes and restarts, 14 s | 102 / 2,589 | 741 / 3,244 | 5, 134 | Passed, with waits of **5.0 s** |
+| 100 hosts capped at 250 Mbit/s each way, 15 s | 1,311 / 6,783 | 2,884 / 8,159 | 30 demotions | Unchecked. **0.9% refused,** and no recovery |
+
+The three members that left at 180,000 sends/s had had 0.4 to 0.9 cores of steal time for at least 4 s. In the run with faults, two new followers with hardly any steal time were demoted as slow within 5 s of their promotion. The zone's wait was 3.7 s on better hosts with 0a083120, and no run compares the two builds.
+
+The first run, for all hosts together. The report does not keep the phases of each host:
+
+| Phase, ms | Limit | Median | Slowest 1% |
+| --- | --- | --- | --- |
+| Leaf to upstream, and back | 2 | 5.2 | 24 |
+| Intake | 2 | 3.0 | 13 |
+| Backups | 2 | 5.5 | 16 |
+| Ordering | 6 | 15 | 34 |
+| The commit, as a part of that | 3 | 4.7 | 12 |
+| Payload wait | 0 | 0 | 13 |
+| Stream, and back | 4 | 3.8 | 22 |
+| Safe round | 10 | **63** | **419** |
+
+| Cores of 2: the median host, the 90th percentile and the last | Replica | Leaf |
+| --- | --- | --- |
+| The daemon runs | 0.43, 0.47, 0.51 | 0.07, 0.10 |
+| The tunnel, the kernel and the clients | 0.82, 0.87, 0.91 | 0.22, 0.30 |
+| Steal time | 0.07, 0.17, 0.34 | 0.19, 0.52, 1.17 |
+| Idle. None uses its disk | 0.67, 0.80, 0.86 | 1.55, 1.75, 1.87 |
+| Mbit/s out | 293, 322, 374 | 3, 4 |
+
+The typical agreed message takes 2.1 times the limit, and a safe one 4 times. These stand between that and a p99 of 50 / 100 ms:
+
+1. **A follower has only 0.67 idle cores,** so a burst of steal time overloads it, and all safe messages wait until its demotion. Two thirds of its work is outside the daemon, and follows its 293 Mbit/s and 4,800 batches/s.
+2. **The safe round waits for the worst leaf,** and a tenth of the leaves lose over half a core.
+3. **Ordering is the longest phase of an agreed message,** and two thirds of it are outside the commit.
+4. **Many weak replicas at once** leave too few good ones, whether a zone has failed or the uplinks are capped.
