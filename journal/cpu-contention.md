@@ -33,3 +33,20 @@ In the [host model](host-model.md)'s `contended` preset at 150,000 sends/s, the 
 | Transparent huge pages, for half of the daemons of one run | At most 5% on a leaf and nothing on a follower, for 16 to 21 MiB more on each. Not kept |
 
 Both gains are read from the profiles before the changes. The rest is flat: wake-ups of other cores 4 to 14%, copies 5%, checksums 2 to 5%, the allocator 4%, and no function of the protocol above 2.6%.
+
+## The release against its predecessor
+
+Each run had an otherwise idle virtual machine of 32 cores, new seeds, the checker, and a warm-up of 2 to 3 s. The builds alternated, and none had a violation. Each cell has the agreed p50 / p99 in ms of the three runs in their order, with the cores of steal time.
+The last row is e6d4c50c with thin LTO, as are the [runs with faults](../docs/performance.md#faults). The others are eceacea3 with fat LTO, which still had the [members' backups push every column](busiest-hosts.md#a-ring-members-pushes).
+
+| Workload | 3ef1fb0 | The release |
+| --- | --- | --- |
+| `torvane`, 8 s | 26 / 60 (5.1), 15 / 28 (1.1), 9.7 / 17 (0) | 118 / 285 (3.6), 14 / 27 (0.7), 12 / 20 (0.1) |
+| 75 replicas, 60,000 sends/s, 6 s | 82 / 187 (2.9), 48 / 95 (0.5), 38 / 69 (0.1) | 28 / 52 (1.2), 22 / 41 (0.2), 20 / 37 (0) |
+| 75 replicas, 120,000 sends/s, 6 s | 3,916 / 8,716 (3.6), 2,310 / 6,455 (0.2), 1,630 / 5,734 (0) | 1,196 / 3,473 (1.2), 301 / 1,810 (0), 385 / 2,441 (0) |
+| `safe-heavy`, 4 s | 14 / 41 (6.4), 3.8 / 7.9 (0.4), 3.6 / 7.6 (0.1) | 8.3 / 20 (2.7), 3.6 / 6.7 (0.1), 4.0 / 7.6 (0.3) |
+| The same with 27 replicas | 16 / 40 (1.3), 12 / 22 (0), 15 / 36 (0.4) | 9.5 / 19 (0.1), 10 / 20 (0.1), 17 / 60 (2.3) |
+
+**Three targets are missed.** 120,000 sends/s with 75 replicas still fill the machine, with 28 to 29 cores of daemons, and the busiest follower at 2,400 to 2,900 batches/s.
+Without followers the release is about 17% slower than 3ef1fb0 on a quiet machine, and far slower with steal time. Runs without the history collapsed too, so that is not the only cause. It was not traced.
+The [lightly loaded cluster](idle-cost.md) used 3.6, 3.3 and 3.3 cores, against 7.5 to 8.0. Its earlier figure on a quiet machine was 3.6, so the fewer pings gain far less there than on the busy one.
