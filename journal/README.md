@@ -139,6 +139,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Tests whose fault or limit had been relaxed before 1f108d6](restored-tests.md)
 - [Fault tests that had lost their followers](tests-with-followers.md)
 - [The duration of CI](ci-time.md)
+- [The long campaign](campaign.md)
 
 ## Measurements
 
