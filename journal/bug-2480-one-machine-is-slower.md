@@ -12,4 +12,6 @@ That run had only 0.25 cores of steal time, and 3ef1fb0 had 0.6 just before it. 
 
 **Cause.** Not traced. Each ring member uses 0.95 cores, so the likeliest cause is a higher cost for each record, with no capacity left to drain a backlog. Two runs without the history were slow too.
 
+Four more pairs compared d7cc119e with 8dd3c505, on a machine with 0.05 to 20 cores of steal time. The earlier build was no better: 148 and 1,655 ms, and two runs with refusals, against 65, 79 and 549 ms, and one with refusals.
+
 **Not tried.** A profile of a ring member in both builds, and a bisection. The work on the data path was measured with followers, which hid this.
