@@ -35,4 +35,4 @@ The seeds start at 7,300,000,000. None showed a loss, a gap, a duplicate or a wr
 | The fuzz targets, for 120 s each | Passed: 7.4 million inputs of `frames`, 195,000 of `queue`, and only 6,500 of `datagrams` | 15 |
 | Mutations | 135 of 147 detected | 210 |
 
-After the fix of [2363](bug-2363-oldest-omits-silent-holders.md), about 10,000 further general seeds from 8,400,000,000 had six failures: two of [2481](bug-2481-slow-daemon-is-removed.md), one of [2482](bug-2482-subscriber-join-has-no-effect.md) and three of [2483](bug-2483-slow-recovery-after-a-slow-token.md). All six also fail without that fix.
+After the fix of [2363](bug-2363-oldest-omits-silent-holders.md), about 11,500 further general seeds from 8,400,000,000 had seven failures: two of [2481](bug-2481-slow-daemon-is-removed.md), one of [2482](bug-2482-subscriber-join-has-no-effect.md) and four of [2483](bug-2483-slow-recovery-after-a-slow-token.md). The first six also fail without that fix, and the last was not tried.
