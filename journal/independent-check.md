@@ -718,6 +718,18 @@ Of the resuming clients' sends, 1,019 reached no client and had an unknown outco
 No limit of the check was changed. The scenarios were corrected after earlier runs: one took a brief suspension for a refused reload, those with a new generation ended before the tail's notice, and two now record that a stop has extended an absence beyond `removal_timeout`.
 The check of refusals now counts the resuming clients' sends. A run on 20c186d6 had failed it 13 times. That record is lost, and no later run has failed it.
 
+### The check after that fix
+
+The same options with the seed 517733 ran on 8dd3c505, through 554 faults. It **failed** too. No replay omitted a message without a notice, and the checks of order, gaps and duplicates passed.
+
+| Failed check | Count | Cause |
+| --- | --- | --- |
+| Survivors agree on the last safe messages | 78, in one scenario | 11 daemons were cut off, and the other 13 crashed 0.6 s later. That fits the open part of bug 109, in which the survivors are suspended |
+| A stalled reader's unread bytes | 7 | The five listed were above their limits for 1.7 to 4.2 s. Not traced |
+| A removal within 11.38 s | 5, in one scenario | Up to 12.1 s, on a busy machine. Not traced |
+| The reach of a replay | 2 | An explicit `lost` while two racks could not reach each other |
+| An unexpected error | 1 | A slow TypeScript client's send was refused at its receive limit. Not traced |
+
 ### Threads and the command
 
 These ran on a91c5c46. After it, the libraries changed only in two lines of TypeScript.
