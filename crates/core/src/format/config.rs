@@ -39,7 +39,7 @@ impl Default for Settings {
             suspicion_timeout: Duration::from_millis(100),
             removal_timeout: Duration::from_secs(10),
             max_datagram_bytes: 1400,
-            protocol_version: SUPPORTED_VERSIONS.min,
+            protocol_version: SUPPORTED_VERSIONS.max,
         }
     }
 }
@@ -90,6 +90,9 @@ pub struct Tuning {
     pub ended_process_id: Option<u64>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
+    /// A new generation starts above [`Settings::protocol_version`], up to this version, if every daemon that its founder
+    /// has heard allows that.
+    pub max_founding_version: u8,
 }
 
 impl Default for Tuning {
@@ -115,6 +118,7 @@ impl Default for Tuning {
             inherited_presence: None,
             ended_process_id: None,
             supported_versions: SUPPORTED_VERSIONS,
+            max_founding_version: 0,
         }
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Lifecycle {
     pub previous_generation_record: Option<GenerationRecord>,
     /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
     replaced_generation: Option<(u64, Time)>,
+    /// That of the last generation in which this process has seen a quorum, or `u8::MAX`.
+    last_protocol_version: u8,
 }
 
 impl Lifecycle {
@@ -81,6 +83,7 @@ impl Lifecycle {
             host_change,
             previous_generation_record: None,
             replaced_generation: None,
+            last_protocol_version: u8::MAX,
         }
     }
 
@@ -142,7 +145,11 @@ impl Lifecycle {
         let Some(message) = self.handle_handshake(context, source, message) else { return };
         let join_request = &self.admission.join_request;
         match (message, &mut self.phase) {
-            (Control::Searching { name, hosts_digest, state, silent_hosts }, NodeState::Searching(discovery)) => {
+            (
+                Control::Searching { name, hosts_digest, state, silent_hosts, max_founding_version },
+                NodeState::Searching(discovery),
+            ) => {
+                discovery.limit_founding_version(max_founding_version.0);
                 discovery.handle_searching(context, &self.hosts, source, &name, (hosts_digest, state.0), silent_hosts.0)
             }
             (Control::PathProbe { is_reply: false, padding }, NodeState::Searching(_)) => {
@@ -197,11 +204,13 @@ impl Lifecycle {
             && !is_superseded
             && discovery.poll_founding(context, &self.hosts, join_request, awaits_silent_hosts)
         {
+            let protocol_version = discovery.select_founding_version(context);
             self.phase = NodeState::Participating(Box::new(Participant::found_generation(
                 context,
                 &self.hosts,
                 join_request,
                 &self.clients,
+                protocol_version,
             )));
         }
         self.is_available = false;
@@ -212,6 +221,7 @@ impl Lifecycle {
             }
             participant.poll_cpu_report(context, &mut self.cpu_meter);
             if participant.has_quorum() {
+                self.last_protocol_version = participant.delivery.settings.state.current.protocol_version;
                 self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
                 self.is_available =
                     context.now - participant.heard_at < context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
@@ -268,7 +278,9 @@ impl Lifecycle {
 
     /// Clients stay connected if the generation has seen none of their requests.
     pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
-        let searching = NodeState::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
+        let mut discovery = Discovery::new(context.now, self.hosts.len());
+        discovery.limit_founding_version(self.last_protocol_version);
+        let searching = NodeState::Searching(Box::new(discovery));
         let NodeState::Participating(mut participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
             let (generation, was_removed) = (participant.generation, participant.is_removed);

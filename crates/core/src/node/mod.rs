@@ -490,6 +490,7 @@ impl Node {
         self.config.failure_domain.clone_from(&config.failure_domain);
         self.config.tuning.has_access_rules = config.tuning.has_access_rules;
         self.config.tuning.max_lease = config.tuning.max_lease;
+        self.config.tuning.max_founding_version = config.tuning.max_founding_version;
         self.lifecycle.admission.join_request.proposal = SettingsProposal::from_config(config);
         self.lifecycle.admission.withdrawn_proposal = None;
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());

@@ -36,6 +36,7 @@ use crate::controller::failure_detector::{LatenessMeter, ProgressTracker};
 use crate::format::checked_frame::read_checked_frame;
 use crate::format::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::format::descriptor::PayloadId;
+use crate::format::dynamic_settings::DynamicSettings;
 use crate::format::host_list::HostList;
 use crate::format::item_index::ItemIndex;
 use crate::format::messages::item_recovery::ItemRequest;
@@ -202,7 +203,14 @@ impl Replica {
     }
 
     /// Starts a generation whose ring is this daemon alone.
-    pub fn found_generation(&mut self, context: &mut Context, generation: u64, identity: Identity, hosts: HostList) {
+    pub fn found_generation(
+        &mut self,
+        context: &mut Context,
+        generation: u64,
+        identity: Identity,
+        hosts: HostList,
+        protocol_version: u8,
+    ) {
         let counter = context.config.initial_counter;
         let members = vec![Peer { incarnation: identity.incarnation, address: identity.address }];
         let config = RingConfig {
@@ -216,7 +224,7 @@ impl Replica {
             reason: ReformationReason::Founding,
         };
         let mut sequencer = Sequencer::new(generation, counter, hosts).with_hash_seed(context.config.hash_seed);
-        sequencer.settings = GenerationSettings::new(identity.proposal.target);
+        sequencer.settings = GenerationSettings::new(DynamicSettings { protocol_version, ..identity.proposal.target });
         sequencer.confirmation_rounds.commit_copies = context.config.settings.commit_copies;
         sequencer.replicas.spread = Spread::new(context.config.settings.ring_size);
         sequencer.set_previous_hosts(&context.config.previous_hosts);

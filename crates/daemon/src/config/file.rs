@@ -49,7 +49,7 @@ pub struct ConfigFile {
     pub removal_timeout_ms: u64,
     /// The longest lease of an election.
     pub max_lease_ms: u64,
-    /// Without it, the lowest that the build supports.
+    /// Without it, a running cluster keeps its version, and a cold start uses the highest that its hosts support.
     pub protocol_version: Option<u8>,
     /// Without it, 1,500 between loopback addresses, and otherwise 1,400.
     pub mtu: Option<usize>,

@@ -414,6 +414,7 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         has_access_rules: file.access.is_some(),
         previous_suspicion_timeout: Duration::from_millis(file.previous_suspicion_timeout_ms.unwrap_or(0)),
         supported_versions: get_supported_versions(),
+        max_founding_version: file.protocol_version.unwrap_or(get_supported_versions().max),
         ..Tuning::default()
     }
 }

@@ -1,7 +1,7 @@
 //! Upgrades to a build with another protocol version. A daemon that gets an encoding outside its range counts it as
 //! malformed, which fails the run.
 
-use ordercast_core::status::{Event, RefusalReason, State};
+use ordercast_core::status::{Event, RefusalReason, Role, State};
 use ordercast_core::{NEXT_BUILD_VERSIONS, SUPPORTED_VERSIONS, VersionRange};
 use ordercast_sim::{Cluster, Fault, FaultId, HostIndex, Parameters, Simulation, WorkloadParameters};
 
@@ -20,10 +20,10 @@ fn build_upgrade_parameters(seed: u64, versions: VersionRange) -> Parameters {
     parameters
 }
 
-/// The host's next process has this build, and no `protocol_version` in its file.
+/// The host's next process has this build, and `OLD_VERSION` as the `protocol_version` in its file.
 fn install_build(cluster: &mut Cluster, host: HostIndex, versions: VersionRange) {
     let config = cluster.get_config_mut(host);
-    (config.tuning.supported_versions, config.settings.protocol_version) = (versions, versions.min);
+    (config.tuning.supported_versions, config.settings.protocol_version) = (versions, OLD_VERSION);
 }
 
 fn propose_next_version(cluster: &mut Cluster, host: HostIndex) {
@@ -126,7 +126,7 @@ fn old_build_that_was_absent_during_the_raise_is_refused_on_both_sides() {
                 .any(|each| matches!(&each.event, Event::ConfigMismatch { field, .. } if field == "protocol_version"))
         );
     }
-    // The next build needs no `protocol_version` in its file to join.
+    // The next build needs no change of its file to join.
     install_build(&mut simulation.cluster, old_host, NEXT_BUILD_VERSIONS);
     simulation.cluster.restart_daemons(&[old_host]);
     wait_for_version(&mut simulation, &[old_host], NEXT_VERSION);
@@ -174,6 +174,47 @@ fn cold_start_uses_the_version_of_the_majority_of_files() {
         simulation.run_for(2 * SECOND);
         assert_eq!(simulation.cluster.get_status(admitted_hosts[0]).daemons.len(), admitted_hosts.len());
     }
+}
+
+/// The host's next process has this build, and allows a founding in its highest version, as without `protocol_version`.
+fn install_unpinned_build(cluster: &mut Cluster, host: HostIndex, versions: VersionRange) {
+    install_build(cluster, host, versions);
+    cluster.get_config_mut(host).tuning.max_founding_version = versions.max;
+}
+
+#[test]
+fn cold_start_without_the_key_uses_the_highest_version_that_every_running_host_allows() {
+    let hosts = Vec::from_iter(0..HOST_COUNT);
+    for (old_host, expected_version) in [(None, NEXT_VERSION), (Some(0), OLD_VERSION), (Some(8), OLD_VERSION)] {
+        let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+        hosts.iter().for_each(|&host| install_unpinned_build(&mut simulation.cluster, host, NEXT_BUILD_VERSIONS));
+        if let Some(host) = old_host {
+            let config = simulation.cluster.get_config_mut(host);
+            (config.tuning.supported_versions, config.tuning.max_founding_version) = (SUPPORTED_VERSIONS, 0);
+        }
+        simulation.start_cluster(HOST_COUNT);
+        wait_for_version(&mut simulation, &hosts, expected_version);
+        LoadedCluster::load_simulation(simulation, WorkloadParameters::new(2 * HOST_COUNT)).finish_run();
+    }
+}
+
+#[test]
+fn upgraded_cluster_keeps_its_version_after_the_loss_of_the_ring() {
+    let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+    simulation.start_cluster(HOST_COUNT);
+    let hosts = Vec::from_iter(0..HOST_COUNT);
+    for &host in &hosts {
+        simulation.cluster.reload_settings(host, |config| config.tuning.max_founding_version = NEXT_VERSION).unwrap();
+    }
+    let is_member = |&host: &HostIndex| simulation.cluster.get_status(host).role == Role::RingMember;
+    let (members, survivors): (Vec<_>, Vec<_>) = hosts.iter().copied().partition(is_member);
+    let generation = simulation.cluster.get_status(0).generation;
+    simulation.cluster.inject_fault(Fault::Crash(members));
+    simulation.wait_until("a new generation has all survivors", 30 * SECOND, |cluster| {
+        let mut statuses = survivors.iter().map(|&host| cluster.get_status(host));
+        statuses.all(|status| status.state == State::Active && status.generation != generation)
+    });
+    assert!(has_version(&simulation.cluster, &survivors, OLD_VERSION));
 }
 
 /// Injects a random fault on a few hosts, and returns it after a random time.

@@ -132,6 +132,8 @@ pub(crate) enum Control {
         settings: Settings,
         is_founding_vote: bool,
         options: Suffix<ProbeOptions>,
+        /// See [`Tuning::max_founding_version`](crate::Tuning::max_founding_version).
+        max_founding_version: Suffix<u8>,
     },
     /// Answers a probe: the sender has no generation either.
     Searching {
@@ -140,6 +142,7 @@ pub(crate) enum Control {
         state: Suffix<SearchState>,
         /// Present in the reply to a founding vote: the indexes in `hosts` that the voter is to probe.
         silent_hosts: Suffix<Option<DaemonSet>>,
+        max_founding_version: Suffix<u8>,
     },
     Refusal(RefusalReply),
     /// From a ring member to the daemon whose name or address a joining daemon uses.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::format::datagram::{Malformed, append_encoded};
 
 /// The versions that this build supports.
-pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 8, max: 8 };
+pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 8, max: 9 };
 
 /// Consecutive protocol versions. Both ends are included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -244,7 +244,13 @@ impl Lifecycle {
             matches!(&message, Control::Join { identity, .. } if !identity.has_access_rules && requires_access_rules());
         let admission = &mut self.admission;
         match message {
-            Control::Probe { join_request, settings, is_founding_vote, options: Suffix(options) } => {
+            Control::Probe {
+                join_request,
+                settings,
+                is_founding_vote,
+                options: Suffix(options),
+                max_founding_version,
+            } => {
                 let verdict =
                     admission.check_join_request(context, &self.phase, source, &join_request, &settings, options)?;
                 match (verdict, &mut self.phase) {
@@ -254,6 +260,7 @@ impl Lifecycle {
                         let own_digest = admission.join_request.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
+                        discovery.limit_founding_version(max_founding_version.0);
                         discovery.handle_probe(context, &self.hosts, source, &join_request, is_founding_vote, options);
                     }
                     (_, NodeState::Participating(participant)) => {

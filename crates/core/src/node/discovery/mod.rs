@@ -86,6 +86,8 @@ pub(crate) struct Discovery {
     redirected_at: Option<Time>,
     /// The first of the referrals that have been recent ever since.
     first_redirected_at: Time,
+    /// The lowest of this daemon's last version, and of the `max_founding_version` of each searching daemon that it has heard.
+    max_founding_version: u8,
     sweep_index: usize,
     probe_at: Time,
 }
@@ -124,7 +126,9 @@ pub(crate) fn send_probe_with_options(
     options: ProbeOptions,
 ) {
     let (settings, options) = (context.config.settings.clone(), Suffix(options));
-    context.broadcast_control(destinations, &Control::Probe { join_request, settings, is_founding_vote, options });
+    let max_founding_version = Suffix(context.config.tuning.max_founding_version);
+    let probe = Control::Probe { join_request, settings, is_founding_vote, options, max_founding_version };
+    context.broadcast_control(destinations, &probe);
 }
 
 /// Returns the index of the host that has both `name` and `address`. A daemon with another name has only reused that.
@@ -159,6 +163,7 @@ impl Discovery {
             voter_survey: Box::default(),
             redirected_at: None,
             first_redirected_at: now,
+            max_founding_version: u8::MAX,
             sweep_index: 0,
             probe_at: now,
         }
@@ -174,6 +179,7 @@ impl Discovery {
             yielded_at: self.yielded_at,
             redirected_at: self.redirected_at,
             first_redirected_at: self.first_redirected_at,
+            max_founding_version: self.max_founding_version,
             ..Self::new(self.started_at, new_hosts.len())
         };
     }
@@ -200,7 +206,19 @@ impl Discovery {
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
-        context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state, silent_hosts });
+        let max_founding_version = Suffix(context.config.tuning.max_founding_version);
+        let reply = Control::Searching { name, hosts_digest: hosts.digest, state, silent_hosts, max_founding_version };
+        context.send_control(source, &reply);
+    }
+
+    /// Keeps a generation that this daemon founds from starting above `max_version`.
+    pub fn limit_founding_version(&mut self, max_version: u8) {
+        self.max_founding_version = self.max_founding_version.min(max_version);
+    }
+
+    pub fn select_founding_version(&self, context: &Context) -> u8 {
+        let max_version = self.max_founding_version.min(context.config.tuning.max_founding_version);
+        max_version.max(context.config.settings.protocol_version)
     }
 
     pub fn get_state(&self) -> SearchState {

@@ -146,10 +146,17 @@ impl Participant {
         hosts: &HostList,
         join_request: &JoinRequest,
         clients: &ClientTable,
+        protocol_version: u8,
     ) -> Self {
         let (address, generation) = (context.config.address, context.random.u64(..));
         let mut participant = Self::new(context, join_request, clients, address, generation, 0);
-        participant.replica.found_generation(context, generation, participant.identity.clone(), hosts.clone());
+        participant.replica.found_generation(
+            context,
+            generation,
+            participant.identity.clone(),
+            hosts.clone(),
+            protocol_version,
+        );
         participant
     }
 
