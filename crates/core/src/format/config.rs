@@ -55,6 +55,8 @@ pub struct Tuning {
     pub history_duration: Duration,
     /// The limit of that part. It shrinks as `retention_bytes` or the caller's receive budget fills.
     pub history_bytes: usize,
+    /// Divides the history's rates and sizes, so that a simulation reaches those limits with few messages. A daemon has 1.
+    pub history_scale_factor: u32,
     /// Most group memberships of all local clients together.
     pub max_membership_count: usize,
     /// Size of the cluster's group table beyond which the joins of local clients are refused.
@@ -95,6 +97,20 @@ pub struct Tuning {
     pub max_founding_version: u8,
 }
 
+impl Tuning {
+    /// Applies `history_scale_factor` to a constant size of the history.
+    #[inline]
+    pub fn scale_size(&self, byte_count: usize) -> usize {
+        byte_count.div_ceil(self.history_scale_factor as usize)
+    }
+
+    /// Applies `history_scale_factor` to a constant rate of the history.
+    #[inline]
+    pub fn scale_rate(&self, bytes_per_second: u64) -> u64 {
+        bytes_per_second.div_ceil(self.history_scale_factor.into())
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -102,6 +118,7 @@ impl Default for Tuning {
             retention_bytes: 256 << 20,
             history_duration: Duration::from_secs(60),
             history_bytes: 512 << 20,
+            history_scale_factor: 1,
             max_membership_count: 1_000_000,
             max_group_table_bytes: DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,

@@ -82,7 +82,7 @@ impl Backfill {
             }
             if let Some(body) = environment.payloads.and_then(|payloads| payloads.get_payload(id)) {
                 let mut segment = segments
-                    .pop_if(|last| last.span.through == after && last.has_space_for(body))
+                    .pop_if(|last| last.span.through == after && last.has_space_for(&context.config.tuning, body))
                     .unwrap_or_else(|| Segment::new(context.now, after));
                 segment.push_entry(Entry { position, previous_position, holders, body });
                 segment.truncate_span(position);

@@ -101,7 +101,11 @@ impl Read {
         let delays = [round_trip - self.round_trip, end.queue_delay];
         window.record_reply(context.now, request.sent_at, request.max_bytes, delays);
         if self.source != context.config.address {
-            window.budget.spend_bytes(context.now, reply.len(), window.bytes_per_second);
+            window.budget.spend_bytes(
+                context.now,
+                reply.len(),
+                context.config.tuning.scale_rate(window.bytes_per_second),
+            );
         }
         self.entries.extend_from_slice(entries);
         self.end = PageEnd { chain_sum: self.end.chain_sum.wrapping_add(end.chain_sum), ..end };
@@ -131,7 +135,7 @@ impl Read {
             shard: self.shard,
             span: Span { after: self.end.position, ..self.span },
             skipped_bytes: self.end.skipped_bytes,
-            max_bytes: max_bytes as u32,
+            max_bytes: context.config.tuning.scale_size(max_bytes) as u32,
             selection: selection.clone(),
         };
         outbox.send_message(context, self.source, HistoryMessage::Read(Box::new(request)));

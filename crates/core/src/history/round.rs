@@ -180,7 +180,8 @@ impl Round {
         let span @ Span { after, through } = self.get_span();
         let byte_count = self.messages.frames.len() + self.reads.iter().map(|read| read.entries.len()).sum::<usize>();
         if !self.reads.is_empty() {
-            return (byte_count > MAX_ROUND_BYTES && through - after > 1).then_some(Err(RoundError::TooLarge));
+            let max_bytes = context.config.tuning.scale_size(MAX_ROUND_BYTES);
+            return (byte_count > max_bytes && through - after > 1).then_some(Err(RoundError::TooLarge));
         }
         let expected_sum = self.last_message_position.map(|position| compute_link(after, position.max(after)));
         if expected_sum != Some(self.chain_sum) {

@@ -7,11 +7,11 @@ use ordercast_wire::Reader;
 use smallvec::SmallVec;
 
 use super::matcher::NameKey;
-use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::messages::history::Span;
 use crate::format::routing::Route;
+use crate::{Time, Tuning};
 
 /// A segment takes no further message once its bodies would exceed this size.
 pub(super) const SEGMENT_BYTES: usize = 256 << 10;
@@ -121,8 +121,8 @@ impl Segment {
     }
 
     #[inline]
-    pub fn has_space_for(&self, body: &[u8]) -> bool {
-        self.bodies.len() + body.len() <= SEGMENT_BYTES
+    pub fn has_space_for(&self, tuning: &Tuning, body: &[u8]) -> bool {
+        self.bodies.len() + body.len() <= tuning.scale_size(SEGMENT_BYTES)
     }
 
     /// `entry` follows the other rows. The caller has verified its checksum.

@@ -144,7 +144,7 @@ impl Server {
         else {
             return;
         };
-        let mut cost = REQUEST_COST;
+        let mut cost = context.config.tuning.scale_size(REQUEST_COST);
         match read_page(store, &request) {
             Some((end, entries, scan_cost)) => {
                 let mut reply = Vec::with_capacity(size_of::<PageEnd>() + entries.len());
@@ -157,7 +157,7 @@ impl Server {
             None => outbox.send_message(context, source, HistoryMessage::Unavailable(request.id)),
         }
         let is_follower = environment.sequencer.is_some() && !environment.is_member(context.config.address);
-        let rate = if is_follower { FOLLOWER_RATE } else { DEFAULT_RATE };
+        let rate = context.config.tuning.scale_rate(if is_follower { FOLLOWER_RATE } else { DEFAULT_RATE });
         let rate = if environment.is_busy { rate / RATE_FACTOR } else { rate };
         let rate = if source == context.config.address { rate * RATE_FACTOR } else { rate };
         self.budget.spend_bytes(context.now, cost, rate);

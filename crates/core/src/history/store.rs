@@ -168,7 +168,8 @@ impl HistoryStore {
         let mut segment = segments.back_mut().expect("a list is not empty");
         self.memory_bytes -= segment.get_memory_bytes();
         if let Some(last_position) = segment.rows.last().map(|row| row.position)
-            && (!segment.has_space_for(entry.body) || (now - segment.times[0]) * SEGMENTS_PER_DURATION > duration)
+            && (!segment.has_space_for(&context.config.tuning, entry.body)
+                || (now - segment.times[0]) * SEGMENTS_PER_DURATION > duration)
         {
             let mut next = Segment::new(now, last_position);
             next.reserve_like(segment);
@@ -313,6 +314,18 @@ impl HistoryStore {
             }
             None => _ = self.lists.remove(&shard),
         }
+    }
+
+    /// For tests: the position of each stored message, and that of the message before it in any shard.
+    pub fn list_messages(&self) -> Vec<[u64; 2]> {
+        let rows = self.iterate_segments().flat_map(|(_, segment)| &segment.rows);
+        rows.map(|row| [row.position, row.previous_position]).collect()
+    }
+
+    /// For tests: `expired_position`, and the end of the latest span.
+    pub fn get_position_range(&self) -> [u64; 2] {
+        let ends = self.lists.values().filter_map(|list| Some(list.segments.back()?.span.through));
+        [self.expired_position, ends.max().unwrap_or(0)]
     }
 
     /// For tests: changes every stored message.

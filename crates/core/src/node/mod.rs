@@ -250,6 +250,17 @@ impl Node {
         }
     }
 
+    /// For tests: the position of each message in this daemon's part of the history, and that of the message before it.
+    pub fn list_history_messages(&self) -> Vec<[u64; 2]> {
+        let participant = self.lifecycle.get_participant();
+        participant.map(|participant| participant.replica.get_history_store().list_messages()).unwrap_or_default()
+    }
+
+    /// For tests: the last position that this daemon's part of the history has discarded, and the last that it covers.
+    pub fn get_history_range(&self) -> Option<[u64; 2]> {
+        Some(self.lifecycle.get_participant()?.replica.get_history_store().get_position_range())
+    }
+
     /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.
     pub fn corrupt_destinations(&mut self) {
         if let NodeState::Participating(participant) = &mut self.lifecycle.phase

@@ -32,7 +32,7 @@ const MAX_DELIVERED_BYTES_PER_POLL: usize = 512 << 10;
 /// One round in this many is for the replay that has waited longest.
 const FAIR_ROUND_INTERVAL: u64 = 4;
 /// A round is shortened to this expected size, because one that turns out too large is discarded.
-const MAX_EXPECTED_ROUND_BYTES: f64 = (3 << 20) as f64;
+const MAX_EXPECTED_ROUND_BYTES: usize = 3 << 20;
 
 /// Every message of a replay's targets at the positions above `after`, up to and including `through`.
 pub(crate) struct ReplayPage<'a> {
@@ -153,7 +153,9 @@ impl Replays {
                     .as_ref()
                     .filter(|each| replay.round_number == round_number && replay.continues_in(each.span))
                 {
-                    Some(messages) => work_bytes += 16 * replay.take_page(messages, &mut frames),
+                    Some(messages) => {
+                        work_bytes += 16 * replay.take_page(&context.config.tuning, messages, &mut frames)
+                    }
                     None if replay.span.is_empty() => {}
                     None => break,
                 }
@@ -261,7 +263,9 @@ impl Replays {
         let mut clients = vec![leader];
         let others = self.replays.iter().filter(|&(&client, each)| client != leader && each.needs_round());
         clients.extend(others.filter(|(_, each)| each.continues_in(span)).map(|(&client, _)| client));
-        let max_length = (MAX_EXPECTED_ROUND_BYTES / (self.density * clients.len() as f64)) as u64;
+        let tuning = &context.config.tuning;
+        let max_length =
+            (tuning.scale_size(MAX_EXPECTED_ROUND_BYTES) as f64 / (self.density * clients.len() as f64)) as u64;
         span.through = span.through.min(after.saturating_add(max_length.max(1)));
         clients.retain(|client| self.replays[client].continues_in(span));
         // A gap after the leader's end must not fail it.
@@ -271,7 +275,7 @@ impl Replays {
         for client in clients {
             let replay = self.replays.get_mut(&client).expect("the client was just listed");
             let added_bytes = measure_filter(&replay.filter);
-            if client == leader || filter_bytes + added_bytes <= MAX_SHARED_FILTER_BYTES {
+            if client == leader || filter_bytes + added_bytes <= tuning.scale_size(MAX_SHARED_FILTER_BYTES) {
                 (replay.round_number, filter_bytes) = (self.round_number, filter_bytes + added_bytes);
                 filter.name_hashes.extend_from_slice(&replay.filter.name_hashes);
                 filter.prefixes.extend_from_slice(&replay.filter.prefixes);
@@ -281,7 +285,7 @@ impl Replays {
         filter.name_hashes.dedup();
         filter.prefixes.sort_unstable();
         filter.prefixes.dedup();
-        let filter = (filter_bytes <= MAX_FILTER_BYTES).then_some(filter);
+        let filter = (filter_bytes <= tuning.scale_size(MAX_FILTER_BYTES)).then_some(filter);
         self.round = Some((Round::new(context, &self.directory, outbox, (span, filter), true), Purpose::Pages(leader)));
     }
 

@@ -5,7 +5,6 @@ use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
 use ordercast_wire::subscription::{HistoryGap, Target};
 
-use crate::Time;
 use crate::format::messages::history::{Filter, Span};
 use crate::format::routing::{GroupName, Route};
 use crate::format::timeouts::Timeouts;
@@ -13,11 +12,12 @@ use crate::history::directory::Directory;
 use crate::history::matcher::{Matcher, hash_name};
 use crate::history::round::{Message, Messages};
 use crate::transport::context::Context;
+use crate::{Time, Tuning};
 
 /// The positions of a replay's first round: about 0.4 s at 150,000 sends/s.
 const INITIAL_ROUND_LENGTH: u64 = 1 << 17;
 /// The length of a round follows the density of the last one, so that it has about this size.
-const TARGET_ROUND_BYTES: u64 = 2 << 20;
+const TARGET_ROUND_BYTES: usize = 2 << 20;
 const MAX_GROWTH_FACTOR: u64 = 8;
 
 /// The incomplete rounds at a replay's present position.
@@ -103,7 +103,7 @@ impl Replay {
     }
 
     /// Appends the frames of the next page to `frames`, and advances past them. Returns the number of scanned messages.
-    pub fn take_page<'a>(&mut self, messages: &'a Messages, frames: &mut Vec<&'a [u8]>) -> usize {
+    pub fn take_page<'a>(&mut self, tuning: &Tuning, messages: &'a Messages, frames: &mut Vec<&'a [u8]>) -> usize {
         let (mut through, mut byte_count) = (self.span.through.min(messages.span.through), 0);
         let [start, end] =
             [self.span.after, through].map(|limit| messages.index.partition_point(|each| each.position <= limit));
@@ -126,8 +126,8 @@ impl Replay {
         self.round_length = match through < messages.span.through {
             true => length.saturating_mul(2),
             false => {
-                let target_length =
-                    u128::from(length) * u128::from(TARGET_ROUND_BYTES) / (messages.frames.len() as u128 + 1);
+                let target_length = u128::from(length) * tuning.scale_size(TARGET_ROUND_BYTES) as u128
+                    / (messages.frames.len() as u128 + 1);
                 target_length.min(length.saturating_mul(MAX_GROWTH_FACTOR).into()).max(1) as u64
             }
         };
