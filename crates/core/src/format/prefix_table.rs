@@ -1,5 +1,7 @@
 //! Prefix subscriptions, indexed for matching. See `journal/prefix-subscriptions.md`.
 
+use std::ops::ControlFlow;
+
 use hashbrown::HashMap;
 use ordercast_wire::limits::{DAEMON_GROUP, DIRECT_ADDRESS_PREFIX};
 use ordercast_wire::subscription::Prefix;
@@ -28,26 +30,67 @@ impl OwnedPrefix {
     }
 }
 
-/// The shards of one text and one `shard_count`.
-struct Sharding<T> {
-    shard_count: u32,
-    /// Ascending in the shard's index. A single value is inline, which saves a cache miss.
-    values: SmallVec<[(u32, T); 1]>,
+/// A [`Shards::List`] has at most this many values.
+const MAX_LIST_LENGTH: usize = 8;
+
+/// Values by their shard's index.
+enum Shards<T> {
+    /// A single value is inline, which saves a cache miss.
+    List(SmallVec<[(u32, T); 1]>),
+    Map(HashMap<u32, T>),
 }
 
-impl<T> Sharding<T> {
-    /// Like a binary search, which is unnecessary if every shard has a value.
+impl<T: Default> Shards<T> {
+    fn is_empty(&self) -> bool {
+        match self {
+            Self::List(values) => values.is_empty(),
+            Self::Map(values) => values.is_empty(),
+        }
+    }
+
     #[inline]
-    fn find_shard(&self, shard_index: u32) -> Result<usize, usize> {
-        match self.values.get(shard_index as usize) {
-            Some(&(index, _)) if index == shard_index => Ok(shard_index as usize),
-            _ => self.values.binary_search_by_key(&shard_index, |&(index, _)| index),
+    fn get_value(&self, shard_index: u32) -> Option<&T> {
+        match self {
+            Self::List(values) => values.iter().find(|(index, _)| *index == shard_index).map(|(_, value)| value),
+            Self::Map(values) => values.get(&shard_index),
+        }
+    }
+
+    fn remove_value(&mut self, shard_index: u32) -> Option<T> {
+        match self {
+            Self::List(values) => {
+                let list_index = values.iter().position(|(index, _)| *index == shard_index)?;
+                Some(values.swap_remove(list_index).1)
+            }
+            Self::Map(values) => {
+                // Otherwise each of many shardings could keep the capacity for all subscriptions.
+                if values.capacity() > 8 * values.len() {
+                    values.shrink_to_fit();
+                }
+                values.remove(&shard_index)
+            }
+        }
+    }
+
+    /// `shard_index` has no value yet.
+    fn insert_value(&mut self, shard_index: u32, value: T) {
+        match self {
+            Self::List(values) if values.len() < MAX_LIST_LENGTH => values.push((shard_index, value)),
+            Self::List(values) => *self = Self::Map(values.drain(..).chain([(shard_index, value)]).collect()),
+            Self::Map(values) => _ = values.insert(shard_index, value),
         }
     }
 }
 
+/// The shards of one text and one `shard_count`.
+struct Sharding<T> {
+    shard_count: u32,
+    values: Shards<T>,
+}
+
 /// Maps prefixes to values. A match takes one lookup for each distinct length, however many prefixes have that length.
 pub(crate) struct PrefixTable<T> {
+    /// Each list is ascending in `shard_count`.
     shardings_by_text: HashMap<GroupName, SmallVec<[Sharding<T>; 1]>>,
     /// Each length of a text, ascending, with the number of texts that have it.
     text_counts: Vec<(usize, usize)>,
@@ -76,19 +119,17 @@ impl<T: Default> PrefixTable<T> {
         let (text, shard_count) = (prefix.prefix.as_bytes(), prefix.shard_count);
         let shardings = self.shardings_by_text.entry(text.into()).or_default();
         let had_text = !shardings.is_empty();
-        let index = shardings.iter().position(|sharding| sharding.shard_count == shard_count).unwrap_or_else(|| {
-            shardings.push(Sharding { shard_count, values: SmallVec::new() });
-            shardings.len() - 1
-        });
-        let sharding = &mut shardings[index];
-        let index = sharding.find_shard(prefix.shard_index).unwrap_or_else(|index| {
-            sharding.values.insert(index, (prefix.shard_index, T::default()));
+        let index = shardings.binary_search_by_key(&shard_count, |each| each.shard_count).unwrap_or_else(|index| {
+            shardings.insert(index, Sharding { shard_count, values: Shards::List(SmallVec::new()) });
             index
         });
-        if !update(&mut sharding.values[index].1) {
-            sharding.values.remove(index);
+        let values = &mut shardings[index].values;
+        let mut value = values.remove_value(prefix.shard_index).unwrap_or_default();
+        if update(&mut value) {
+            values.insert_value(prefix.shard_index, value);
+        } else if values.is_empty() {
+            shardings.remove(index);
         }
-        shardings.retain(|sharding| !sharding.values.is_empty());
         let has_text = !shardings.is_empty();
         if !has_text {
             self.shardings_by_text.remove(text);
@@ -105,18 +146,37 @@ impl<T: Default> PrefixTable<T> {
     /// Calls `visit` with the value of each prefix that [matches](Prefix::matches_group) the group `name`.
     #[inline]
     pub fn for_each_match(&self, name: &[u8], mut visit: impl FnMut(&T)) {
+        _ = self.try_for_each_lookup(name, |value| {
+            value.into_iter().for_each(&mut visit);
+            ControlFlow::<()>::Continue(())
+        });
+    }
+
+    /// Like [`Self::for_each_match`], but also calls `visit` for each lookup without a match, so that it can count the work.
+    #[inline]
+    pub fn try_for_each_lookup<B>(
+        &self,
+        name: &[u8],
+        mut visit: impl FnMut(Option<&T>) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
         if name.first() == Some(&(DIRECT_ADDRESS_PREFIX as u8)) || name == DAEMON_GROUP.as_bytes() {
-            return;
+            return ControlFlow::Continue(());
         }
         let mut checksum = None;
-        let texts = self.text_counts.iter().map_while(|&(length, _)| name.get(..length));
-        for sharding in texts.filter_map(|text| self.shardings_by_text.get(text)).flatten() {
-            let shard_index = match sharding.shard_count {
-                0 | 1 => 0,
-                shard_count => *checksum.get_or_insert_with(|| crc32fast::hash(name)) % shard_count,
+        for text in self.text_counts.iter().map_while(|&(length, _)| name.get(..length)) {
+            let Some(shardings) = self.shardings_by_text.get(text) else {
+                visit(None)?;
+                continue;
             };
-            sharding.find_shard(shard_index).into_iter().for_each(|index| visit(&sharding.values[index].1));
+            for sharding in shardings {
+                let shard_index = match sharding.shard_count {
+                    0 | 1 => 0,
+                    shard_count => *checksum.get_or_insert_with(|| crc32fast::hash(name)) % shard_count,
+                };
+                visit(sharding.values.get_value(shard_index))?;
+            }
         }
+        ControlFlow::Continue(())
     }
 }
 
@@ -134,6 +194,29 @@ mod tests {
             shard_index: index % shard_count,
             shard_count,
         })
+    }
+
+    /// Bugs 3000 and 3011. An insertion into a vector, or a removal from it, moves other values.
+    #[test]
+    fn update_of_one_shard_moves_no_other_value() {
+        let shard_count = 1000;
+        let build_prefix = |shard_index| OwnedPrefix { prefix: "a".into(), shard_index, shard_count };
+        let (mut table, name) = (PrefixTable::<u64>::default(), b"a1");
+        let list_addresses = |table: &PrefixTable<u64>| {
+            let mut addresses = Vec::new();
+            table.for_each_match(name, |value| addresses.push(std::ptr::from_ref(value)));
+            addresses
+        };
+        (0..shard_count).for_each(|index| table.update_value(&build_prefix(index), |_| true));
+        let (addresses, matching_index) = (list_addresses(&table), crc32fast::hash(name) % shard_count);
+        assert!(addresses.len() == 1 && matching_index > 0);
+        table.update_value(&build_prefix(0), |_| false);
+        assert_eq!(list_addresses(&table), addresses);
+        for index in 1..shard_count {
+            table.update_value(&build_prefix(index), |_| false);
+            assert_eq!(list_addresses(&table).len(), usize::from(index < matching_index));
+        }
+        assert!(table.is_empty());
     }
 
     proptest! {

@@ -15,7 +15,7 @@ use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage};
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::Ring;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{ConnectionKey, Sequencer};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
@@ -31,7 +31,9 @@ pub(super) struct Learner {
     state: Vec<u8>,
     /// Only holds the groups until the rest has arrived.
     importer: Sequencer,
-    /// Present after [`TransferMessage::StateEnd`].
+    /// Present during [`TransferMessage::StateEnd`], with the first connection whose subscriptions are not indexed yet.
+    decoded: Option<(Box<Sequencer>, ConnectionKey)>,
+    /// Present after that.
     replicated: Option<ReplicatedState>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
@@ -45,6 +47,7 @@ impl Learner {
             snapshot_seq: 0,
             state: Vec::new(),
             importer: Sequencer::new(0, 0, HostList::default()).with_hash_seed(hash_seed),
+            decoded: None,
             replicated: None,
             older_items: Some(Archive::default()),
         }
@@ -107,6 +110,23 @@ impl Learner {
         }
     }
 
+    /// Does one step, and returns the snapshot's sequencer after the last.
+    fn load_state(&mut self, context: &Context) -> Result<Option<Sequencer>, Malformed> {
+        let (mut sequencer, first_key) = match self.decoded.take() {
+            Some(decoded) => decoded,
+            None => {
+                let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
+                (Box::new(Sequencer::decode_snapshot(&state, versions)?), ConnectionKey::default())
+            }
+        };
+        if let Some(next_key) = sequencer.index_subscriptions(first_key) {
+            self.decoded = Some((sequencer, next_key));
+            return Ok(None);
+        }
+        sequencer.take_groups(&mut self.importer)?;
+        Ok(Some(*sequencer))
+    }
+
     /// Returns whether the part is done, or else must be loaded again later.
     fn load_part(&mut self, context: &mut Context, part: TransferMessage) -> Result<bool, Malformed> {
         match part {
@@ -118,9 +138,10 @@ impl Learner {
             TransferMessage::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
             TransferMessage::Groups(chunk) => self.importer.import_groups(&chunk)?,
             TransferMessage::StateEnd { entry_offset, new_voter_times, stall_times } => {
-                let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
-                let mut sequencer = Sequencer::decode_snapshot(&state, versions)?;
-                sequencer.take_groups(&mut self.importer)?;
+                let Some(sequencer) = self.load_state(context)? else {
+                    context.wake_now();
+                    return Ok(false);
+                };
                 let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
                 let progress_tracker = ProgressTracker::from_stall_times(context.now, &sequencer, &stall_times);
                 let replicated = ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters);

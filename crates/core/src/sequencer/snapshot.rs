@@ -131,6 +131,7 @@ impl Sequencer {
         output
     }
 
+    /// The result still needs [`Self::take_groups`] and [`Self::index_subscriptions`].
     pub fn decode_snapshot(bytes: &[u8], supported_versions: VersionRange) -> Result<Self, Malformed> {
         let (&version, state) =
             bytes.split_first().filter(|&(&version, _)| supported_versions.contains(version)).ok_or(Malformed)?;
@@ -140,7 +141,6 @@ impl Sequencer {
     }
 
     fn rebuild_indexes(&mut self) {
-        self.subscriptions.rebuild_table();
         self.outcomes.rebuild_index();
         for (slot, daemon) in (0..).zip(&self.daemons) {
             let Some(Daemon { identity, .. }) = daemon else { continue };

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Sequencer;
 use super::groups::ConnectionKey;
@@ -20,6 +20,10 @@ use crate::format::routing::Route;
 const MAX_SUBSCRIPTION_COUNT: usize = 65_536;
 /// The values of `shard_count` for one text. Each takes one more lookup for a message that has the prefix.
 const MAX_SHARDING_COUNT: usize = 32;
+/// A step of the table's rebuild takes no further connection after this many subscriptions.
+const STEP_SUBSCRIPTION_COUNT: usize = 1024;
+
+type PrefixesByConnection = BTreeMap<ConnectionKey, BTreeSet<OwnedPrefix>>;
 
 #[derive(Default)]
 struct Subscribers {
@@ -31,15 +35,25 @@ struct Subscribers {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Subscriptions {
-    prefixes_by_connection: BTreeMap<ConnectionKey, BTreeSet<OwnedPrefix>>,
-    /// The following fields derive from that.
+    #[serde(deserialize_with = "decode_prefixes")]
+    prefixes_by_connection: PrefixesByConnection,
     #[serde(skip)]
+    index: SubscriptionIndex,
+}
+
+/// Derives from [`Subscriptions::prefixes_by_connection`].
+#[derive(Default)]
+struct SubscriptionIndex {
     table: PrefixTable<Subscribers>,
-    #[serde(skip)]
     subscription_count: usize,
     /// The wrapping sum of [`hash_subscription`].
-    #[serde(skip)]
-    pub checksum: u64,
+    checksum: u64,
+}
+
+/// Builds each set at once, which takes a fraction of the comparisons of single insertions.
+fn decode_prefixes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PrefixesByConnection, D::Error> {
+    let lists = BTreeMap::<ConnectionKey, Vec<OwnedPrefix>>::deserialize(deserializer)?;
+    Ok(lists.into_iter().map(|(key, prefixes)| (key, BTreeSet::from_iter(prefixes))).collect())
 }
 
 fn hash_subscription((slot, connection_id): ConnectionKey, prefix: &OwnedPrefix) -> u64 {
@@ -49,42 +63,8 @@ fn hash_subscription((slot, connection_id): ConnectionKey, prefix: &OwnedPrefix)
     digest.0
 }
 
-impl Subscriptions {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.table.is_empty()
-    }
-
-    /// Adds the daemons with a subscriber of one of the groups of `route` to `destinations`.
-    pub fn add_destinations(&self, route: Route, destinations: &mut DaemonSet) {
-        let mut add_daemons = |Subscribers { daemons, .. }: &Subscribers| {
-            if daemons.is_bitmap() {
-                *destinations = DaemonSet::from_union([&*destinations, daemons].into_iter().map(Cow::Borrowed));
-            } else {
-                daemons.iterate_slots().for_each(|slot| destinations.insert(slot));
-            }
-        };
-        route.iterate_names().for_each(|name| self.table.for_each_match(name, &mut add_daemons));
-    }
-
-    pub fn rebuild_table(&mut self) {
-        for (key, prefixes) in std::mem::take(&mut self.prefixes_by_connection) {
-            prefixes.iter().for_each(|prefix| self.insert_subscription(key, prefix));
-        }
-    }
-
-    fn is_within_limits(&self, key: ConnectionKey, prefix: &OwnedPrefix) -> bool {
-        let prefixes = self.prefixes_by_connection.get(&key);
-        prefixes.is_some_and(|prefixes| prefixes.contains(prefix))
-            || (self.subscription_count < MAX_SUBSCRIPTION_COUNT
-                && prefixes.map_or(0, BTreeSet::len) < MAX_PREFIXES_PER_CONNECTION
-                && self.table.count_other_shardings(prefix) < MAX_SHARDING_COUNT)
-    }
-
+impl SubscriptionIndex {
     fn insert_subscription(&mut self, key @ (slot, _): ConnectionKey, prefix: &OwnedPrefix) {
-        if !self.prefixes_by_connection.entry(key).or_default().insert(prefix.clone()) {
-            return;
-        }
         self.subscription_count += 1;
         self.checksum = self.checksum.wrapping_add(hash_subscription(key, prefix));
         self.table.update_value(prefix, |subscribers| {
@@ -95,12 +75,6 @@ impl Subscriptions {
     }
 
     fn remove_subscription(&mut self, key @ (slot, _): ConnectionKey, prefix: &OwnedPrefix) {
-        let Some(prefixes) = self.prefixes_by_connection.get_mut(&key) else { return };
-        if !prefixes.remove(prefix) {
-            return;
-        } else if prefixes.is_empty() {
-            self.prefixes_by_connection.remove(&key);
-        }
         self.subscription_count -= 1;
         self.checksum = self.checksum.wrapping_sub(hash_subscription(key, prefix));
         self.table.update_value(prefix, |Subscribers { daemons, connection_counts }| {
@@ -114,7 +88,68 @@ impl Subscriptions {
     }
 }
 
+impl Subscriptions {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.index.table.is_empty()
+    }
+
+    pub fn get_checksum(&self) -> u64 {
+        self.index.checksum
+    }
+
+    /// Adds the daemons with a subscriber of one of the groups of `route` to `destinations`.
+    pub fn add_destinations(&self, route: Route, destinations: &mut DaemonSet) {
+        let mut add_daemons = |Subscribers { daemons, .. }: &Subscribers| {
+            if daemons.is_bitmap() {
+                *destinations = DaemonSet::from_union([&*destinations, daemons].into_iter().map(Cow::Borrowed));
+            } else {
+                daemons.iterate_slots().for_each(|slot| destinations.insert(slot));
+            }
+        };
+        route.iterate_names().for_each(|name| self.index.table.for_each_match(name, &mut add_daemons));
+    }
+
+    fn is_within_limits(&self, key: ConnectionKey, prefix: &OwnedPrefix) -> bool {
+        let prefixes = self.prefixes_by_connection.get(&key);
+        prefixes.is_some_and(|prefixes| prefixes.contains(prefix))
+            || (self.index.subscription_count < MAX_SUBSCRIPTION_COUNT
+                && prefixes.map_or(0, BTreeSet::len) < MAX_PREFIXES_PER_CONNECTION
+                && self.index.table.count_other_shardings(prefix) < MAX_SHARDING_COUNT)
+    }
+
+    fn insert_subscription(&mut self, key: ConnectionKey, prefix: &OwnedPrefix) {
+        if self.prefixes_by_connection.entry(key).or_default().insert(prefix.clone()) {
+            self.index.insert_subscription(key, prefix);
+        }
+    }
+
+    fn remove_subscription(&mut self, key: ConnectionKey, prefix: &OwnedPrefix) {
+        let Some(prefixes) = self.prefixes_by_connection.get_mut(&key) else { return };
+        if prefixes.remove(prefix) {
+            self.index.remove_subscription(key, prefix);
+        }
+        if prefixes.is_empty() {
+            self.prefixes_by_connection.remove(&key);
+        }
+    }
+}
+
 impl Sequencer {
+    /// Indexes a bounded number of a decoded snapshot's subscriptions, from the connection `first_key` on. Returns the
+    /// `first_key` of the next step, unless the index is complete.
+    pub fn index_subscriptions(&mut self, first_key: ConnectionKey) -> Option<ConnectionKey> {
+        let Subscriptions { prefixes_by_connection, index } = &mut self.subscriptions;
+        let max_count = index.subscription_count + STEP_SUBSCRIPTION_COUNT;
+        for (&key, prefixes) in prefixes_by_connection.range(first_key..) {
+            if index.subscription_count >= max_count {
+                return Some(key);
+            }
+            prefixes.iter().for_each(|prefix| index.insert_subscription(key, prefix));
+        }
+        None
+    }
+
     /// Applies the encoded [`ConnectionRecord`] of the connection `key`, and returns whether it completes a request.
     pub(super) fn apply_connection_record(
         &mut self,
@@ -163,9 +198,10 @@ impl Sequencer {
 
     /// Removes the subscriptions of the connections in `keys`, none of which gets another request ordered.
     pub(super) fn end_connections(&mut self, keys: RangeInclusive<ConnectionKey>) {
-        let connections = self.subscriptions.prefixes_by_connection.range(keys.clone());
-        for (key, prefixes) in Vec::from_iter(connections.map(|(&key, prefixes)| (key, prefixes.clone()))) {
-            prefixes.iter().for_each(|prefix| self.subscriptions.remove_subscription(key, prefix));
+        let Subscriptions { prefixes_by_connection, index } = &mut self.subscriptions;
+        while let Some((&key, _)) = prefixes_by_connection.range(keys.clone()).next() {
+            let prefixes = prefixes_by_connection.remove(&key).into_iter().flatten();
+            prefixes.for_each(|prefix| index.remove_subscription(key, &prefix));
         }
         self.record_outcomes(keys);
     }

@@ -53,7 +53,7 @@ pub(crate) struct Membership {
 }
 
 /// A daemon's slot and a connection id.
-pub(super) type ConnectionKey = (Slot, u64);
+pub(crate) type ConnectionKey = (Slot, u64);
 /// The groups of each connection that has any.
 pub(super) type Connections = BTreeMap<ConnectionKey, BTreeSet<CompactString>>;
 

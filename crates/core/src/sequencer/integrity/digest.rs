@@ -10,7 +10,7 @@ impl Sequencer {
         let mut digest = self.digest;
         digest.add_words([self.position, self.attachment_count, self.acked_floor, self.group_table_bytes]);
         digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
-        digest.add_words([self.group_table_checksum.into(), self.subscriptions.checksum]);
+        digest.add_words([self.group_table_checksum.into(), self.subscriptions.get_checksum()]);
         self.outcomes.add_to_digest(&mut digest);
         for daemons in [&self.suspended_daemons, &self.replicas.all, &self.waiting_daemons] {
             daemons.add_to_digest(&mut digest);
