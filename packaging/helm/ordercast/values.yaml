@@ -40,6 +40,6 @@ nonVoters:
   replicaEligible: true
   minReadySeconds: 5
   resources:
-    requests: { cpu: 250m, memory: 1Gi }
+    requests: { cpu: 250m, memory: 1536Mi }
   nodeSelector: {}
   tolerations: []

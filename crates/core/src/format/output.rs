@@ -97,11 +97,6 @@ pub trait Output {
         CopyBacklog::Low
     }
 
-    /// Returns the memory that the caller uses for its clients' events, and its limit for that. The history yields to it.
-    fn get_receive_memory(&self) -> (usize, usize) {
-        (0, 0)
-    }
-
     /// Reports that the client's oldest unordered request has a position. `is_safe` is true for a safe message.
     fn record_request_position(&mut self, _client: ClientKey, _is_safe: bool) {}
 

@@ -164,15 +164,9 @@ impl History {
         }
     }
 
-    /// Does a bounded amount of work. `retained_bytes` is what this daemon uses of `retention_bytes`.
-    pub fn poll_output(
-        &mut self,
-        context: &mut Context,
-        environment: &Environment,
-        store: &mut HistoryStore,
-        retained_bytes: usize,
-    ) {
-        store.enforce_limits(context, environment.sequencer, retained_bytes);
+    /// Does a bounded amount of work.
+    pub fn poll_output(&mut self, context: &mut Context, environment: &Environment, store: &mut HistoryStore) {
+        store.enforce_limits(context, environment.sequencer);
         for message in self.outbox.take_local_messages() {
             self.handle_message(context, environment, store, context.config.address, message);
         }

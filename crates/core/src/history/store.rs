@@ -13,8 +13,6 @@ use crate::transport::context::Context;
 
 /// The messages of a segment differ in age by at most `history_duration` divided by this.
 const SEGMENTS_PER_DURATION: u32 = 16;
-/// The history is empty once this share of a budget is used, which leaves the allocator time to return its memory.
-const MAX_BUDGET_SHARE: f64 = 0.75;
 /// The [`PositionIndex`] takes at most the limit divided by this.
 const INDEX_DIVISOR: usize = 4;
 /// The segments that one poll frees.
@@ -47,16 +45,6 @@ pub(crate) struct HistoryStore {
     /// Present on a ring member.
     pub(super) positions: Option<PositionIndex>,
     pub(super) backfill: Option<Backfill>,
-}
-
-/// Returns the history's part of the `budgets`, each of which is a use and its limit. The history shrinks to zero as
-/// either fills, so a daemon at one limit needs no more memory than without a history.
-#[inline]
-fn compute_limit(max_bytes: usize, budgets: [(usize, usize); 2]) -> usize {
-    let unused_bytes =
-        budgets.iter().map(|&(used_bytes, limit_bytes)| limit_bytes.saturating_sub(used_bytes)).sum::<usize>();
-    let shares = budgets.iter().map(|&(used_bytes, limit_bytes)| used_bytes as f64 / limit_bytes.max(1) as f64);
-    unused_bytes.min((max_bytes as f64 * (1.0 - shares.fold(0.0, f64::max) / MAX_BUDGET_SHARE)) as usize)
 }
 
 impl SegmentList {
@@ -257,19 +245,11 @@ impl HistoryStore {
         self.lists.values().filter_map(find_position).max().unwrap_or(0)
     }
 
-    /// Discards the segments that are too old, and then the oldest ones until the rest fits the memory that the retention
-    /// and the clients leave unused. This daemon uses `retained_bytes` of `retention_bytes`.
+    /// Discards the segments that are too old, and then the oldest ones until the rest fits `history_bytes`.
     #[inline]
-    pub(super) fn enforce_limits(
-        &mut self,
-        context: &mut Context,
-        sequencer: Option<&Sequencer>,
-        retained_bytes: usize,
-    ) {
+    pub(super) fn enforce_limits(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
         let tuning = &context.config.tuning;
-        let max_bytes = if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes };
-        let limit_bytes =
-            compute_limit(max_bytes, [(retained_bytes, tuning.retention_bytes), context.output.get_receive_memory()]);
+        let limit_bytes = if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes };
         self.limit_bytes = Some(limit_bytes);
         if let Some((positions, sequencer)) = self.positions.as_mut().zip(sequencer) {
             positions.discard_runs(context, sequencer, limit_bytes / INDEX_DIVISOR);

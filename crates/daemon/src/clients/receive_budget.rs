@@ -24,11 +24,6 @@ impl ClientServer {
         self.receive_charge.kernel_bytes + self.receive_charge.heap_bytes + self.shared_frames.get_memory_bytes()
     }
 
-    /// Returns that memory and `receive_budget_bytes`.
-    pub fn get_receive_memory(&self) -> (usize, usize) {
-        (self.get_receive_memory_bytes(), self.options.limits.receive_budget_bytes)
-    }
-
     #[inline]
     pub(super) fn check_receive_budget(&mut self) {
         if self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes {

@@ -68,10 +68,6 @@ impl Output for NodeOutput<'_> {
         self.clients.get_copy_backlog()
     }
 
-    fn get_receive_memory(&self) -> (usize, usize) {
-        self.clients.get_receive_memory()
-    }
-
     fn is_awaiting_confirmation(&self, client: ClientKey) -> bool {
         self.clients.is_awaiting_confirmation(client)
     }

@@ -281,13 +281,13 @@ fn quiet_cluster_keeps_a_cursor_valid_beyond_the_duration() {
 }
 
 #[test]
-fn history_stays_within_its_limit_and_the_unused_retention() {
+fn history_stays_within_its_limit() {
     const LIMIT_BYTES: usize = 600 << 10;
-    for (history_bytes, retention_bytes) in [(LIMIT_BYTES, 256 << 20), (512 << 20, LIMIT_BYTES), (0, 256 << 20)] {
+    for (history_bytes, retention_bytes) in [(LIMIT_BYTES, 256 << 20), (LIMIT_BYTES, LIMIT_BYTES / 4), (0, 256 << 20)] {
         let mut parameters = build_parameters(3);
         (parameters.tuning.history_bytes, parameters.tuning.retention_bytes) = (history_bytes, retention_bytes);
         let mut cluster = HistoryCluster::start_workload(parameters, |workload| workload.min_payload_bytes = 1500);
-        let max_bytes = history_bytes.min(retention_bytes) as u64;
+        let max_bytes = history_bytes as u64;
         let counters = cluster.get_counters(0);
         assert!((max_bytes / 2..=max_bytes + 1000).contains(&counters.history_bytes), "{counters:?}");
         assert!(counters.history_reach_ms.unwrap() < 300 && (counters.history_eviction_count > 0) == (max_bytes > 0));
@@ -301,6 +301,26 @@ fn history_stays_within_its_limit_and_the_unused_retention() {
         assert!(is_expected, "{result:?} with max_bytes = {max_bytes}");
         cluster.simulation.finish_run();
     }
+}
+
+/// Bugs 2605, 3004 and 3300. The replicas retain most of `retention_bytes` for the crashed daemon.
+#[test]
+fn retention_for_a_crashed_daemon_discards_no_history() {
+    const RETENTION_BYTES: usize = 4 << 20;
+    let mut parameters = disable_followers(build_ring_parameters(5, 3));
+    parameters.tuning.retention_bytes = RETENTION_BYTES;
+    let mut cluster = HistoryCluster::start_workload(parameters, |workload| workload.min_payload_bytes = 1500);
+    let (member, leaf) = (cluster.list_hosts(Role::RingMember)[0], cluster.list_hosts(Role::Leaf)[0]);
+    let crash = cluster.simulation.cluster.inject_fault(Fault::Crash(vec![leaf]));
+    cluster.simulation.get_workload_mut().mean_interval = MILLISECOND / 2;
+    cluster.simulation.wait_until("the retention is nearly full", 8 * SECOND, |cluster| {
+        cluster.get_node(member).unwrap().get_counters().retained_bytes > RETENTION_BYTES as u64 / 5 * 4
+    });
+    cluster.simulation.cluster.heal_fault(crash);
+    cluster.simulation.wait_until_formed();
+    cluster.assert_complete_history(leaf);
+    assert_eq!(cluster.get_counters(member).history_eviction_count, 0);
+    cluster.simulation.finish_run();
 }
 
 #[test]

@@ -56,11 +56,8 @@ impl Participant {
     }
 
     pub fn poll_history(&mut self, context: &mut Context, is_stopping: bool, is_available: bool) {
-        // The items for active daemons do not count: a short stall would discard the history just before it is needed.
-        let retained_bytes =
-            self.replica.get_upstream().map_or(0, |upstream| upstream.replicated.store.archive.get_byte_count());
         self.run_history(is_stopping, is_available, |history, environment, store| {
-            history.poll_output(context, environment, store, retained_bytes)
+            history.poll_output(context, environment, store)
         });
     }
 
