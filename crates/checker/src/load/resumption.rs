@@ -1,5 +1,6 @@
 //! Loads the records of subscriptions, predecessors and resent messages.
 
+use hashbrown::HashSet;
 use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest, Target};
 
 use super::Loader;
@@ -33,7 +34,9 @@ impl Loader {
             SubscriptionRequest::Unsubscribe(prefix) => subscriber.request_prefix(prefix, false, send_count),
             SubscriptionRequest::Subscribe { start, targets } => {
                 subscriber.handle_subscribe(start, &targets, send_count);
-                for target in targets {
+                // The daemon answers a repeated target once.
+                let mut seen_targets = HashSet::new();
+                for target in targets.into_iter().filter(|&target| seen_targets.insert(target)) {
                     if let Target::Group(group) = target {
                         self.add_group_request(handle, group, true);
                     }

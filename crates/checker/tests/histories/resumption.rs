@@ -398,3 +398,19 @@ fn subscription_that_a_later_message_overtakes_is_detected() {
     push_subscription(&mut model, 0, position, true, TRUCKS);
     assert_violation("P3.2", &mut model);
 }
+
+/// Bug 2482.
+#[test]
+fn one_refusal_answers_a_repeated_group() {
+    let build_model = |is_refused| {
+        let mut model = Model::new();
+        let client = model.open_member(0, &["a"]);
+        request_subscription(&mut model, client, Start::Now, &[Target::Group("b"), Target::Group("b")]);
+        if is_refused {
+            model.push_item(client, Item::JoinRefusal("b".into()));
+        }
+        model
+    };
+    assert_valid(&mut build_model(true));
+    assert_violation("P8.4", &mut build_model(false));
+}

@@ -178,13 +178,6 @@ fn slow_daemon_that_stops_during_its_suspension_keeps_its_clients() {
     run_seed(8_400_007_952, TraceLevel::Off);
 }
 
-/// Bug 2482. Two of three hosts lose power, and found the next generation late.
-#[test]
-#[should_panic(expected = "had no effect")]
-fn join_of_a_subscriber_takes_effect_after_a_new_generation() {
-    run_seed(8_400_008_603, TraceLevel::Off);
-}
-
 /// Bug 2483. A ring member's link is slow, and its token is delayed for seconds.
 #[test]
 #[should_panic(expected = "timed out waiting until every request is ordered")]

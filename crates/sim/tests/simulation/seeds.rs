@@ -88,3 +88,9 @@ fn seed_with_a_slow_member_orders_the_last_send_of_a_closed_connection() {
 fn seed_with_a_slow_cpu_removes_no_daemon() {
     run_seeds([99_305_012]);
 }
+
+/// Bug 2482. A SUBSCRIBE repeats a group, and its daemon is at `max_membership_count`.
+#[test]
+fn join_of_a_subscriber_takes_effect_after_a_new_generation() {
+    run_seeds([8_400_008_603]);
+}
