@@ -42,8 +42,41 @@ fn find_end_problem(
     let list_faults = || faults.list_faults(daemon_key, lifetime.clone());
     let has_fault = |kind| list_faults().any(|fault| fault.kind == kind && fault.end_ns >= info.open_ns);
     let has_long_outage = || faults.has_long_outage(daemon_key, cause_period.clone());
+    let find_notice_problem = |reason| match reason {
+        NoticeReason::SlowReader => (!info.is_slow_reader).then_some(("P6.4", "it was not a slow reader")),
+        NoticeReason::ProtocolViolation => Some(("P6.4", "it sent only valid frames")),
+        NoticeReason::DaemonStopped => (!has_fault(FaultKind::Stop)).then_some(("P6.4", "its daemon was not stopped")),
+        NoticeReason::DaemonRemoved
+            if [FaultKind::Restore, FaultKind::Divergence, FaultKind::PayloadLoss].into_iter().any(has_fault) =>
+        {
+            None
+        }
+        NoticeReason::DaemonRemoved | NoticeReason::NoQuorum => {
+            if has_long_outage() || has_generation_ended && faults.may_lose_ring(cause_period.clone()) {
+                None
+            } else if list_faults().next().is_some() {
+                Some(("P10.2", "its daemon returned within removal_timeout"))
+            } else {
+                Some(("P6.4", "no fault explains it"))
+            }
+        }
+    };
+    let connection = &history.connections[index];
+    let has_started_replay = connection.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_replaying());
     match info.end {
         End::Closed => None,
+        End::Notice(NoticeReason::DaemonStopped | NoticeReason::DaemonRemoved | NoticeReason::NoQuorum)
+            if has_started_replay =>
+        {
+            Some(("P6.1", "the end of its replay has discarded events, so the notice must be slow_reader"))
+        }
+        // It replaces one of these notices, which needs its own cause.
+        End::Notice(NoticeReason::SlowReader) if !info.is_slow_reader && !connection.is_live() => {
+            let has_cause = |reason| find_notice_problem(reason).is_none();
+            (!has_cause(NoticeReason::DaemonStopped) && !has_cause(NoticeReason::DaemonRemoved))
+                .then_some(("P6.4", "it was not a slow reader, and no fault explains the end of its replay"))
+        }
+        End::Notice(reason) => find_notice_problem(reason),
         End::Drained => {
             let (open_ns, clock_error_ns) = (info.open_ns, faults.scenario.clock_error_ns);
             let certain_lifetime =
@@ -58,30 +91,11 @@ fn find_end_problem(
         End::DrainTimeout => Some(("P10.4", "every open connection must reach the final marker")),
         End::InvalidFrame => Some(("P6.1", "a daemon must send only complete, valid frames")),
         End::ConnectionLost | End::DaemonSilent if has_fault(FaultKind::Kill) => None,
-        End::ConnectionLost | End::Notice(NoticeReason::DaemonRemoved) if has_fault(FaultKind::Restore) => None,
-        End::Notice(NoticeReason::DaemonRemoved)
-            if has_fault(FaultKind::Divergence) || has_fault(FaultKind::PayloadLoss) =>
-        {
-            None
-        }
+        End::ConnectionLost if has_fault(FaultKind::Restore) => None,
         End::ConnectionLost if info.is_slow_reader => Some(("P6.2", "a slow reader must get its notice")),
         End::ConnectionLost => Some(("P6.1", "it got no notice and its daemon did not crash")),
         End::DaemonSilent => {
             (!has_fault(FaultKind::Pause) || !has_long_outage()).then_some(("P6.4", "its daemon had no long pause"))
-        }
-        End::Notice(NoticeReason::SlowReader) => (!info.is_slow_reader).then_some(("P6.4", "it was not a slow reader")),
-        End::Notice(NoticeReason::ProtocolViolation) => Some(("P6.4", "it sent only valid frames")),
-        End::Notice(NoticeReason::DaemonStopped) => {
-            (!has_fault(FaultKind::Stop)).then_some(("P6.4", "its daemon was not stopped"))
-        }
-        End::Notice(NoticeReason::DaemonRemoved | NoticeReason::NoQuorum) => {
-            if has_long_outage() || has_generation_ended && faults.may_lose_ring(cause_period.clone()) {
-                None
-            } else if list_faults().next().is_some() {
-                Some(("P10.2", "its daemon returned within removal_timeout"))
-            } else {
-                Some(("P6.4", "no fault explains it"))
-            }
         }
     }
 }

@@ -1,11 +1,12 @@
 //! `ordercast stop`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use ordercast::limits::DAEMON_GROUP;
-use ordercast::{Connection, Error, Event, NoticeReason, ViewCause};
-use ordercast_daemon::admin::State;
+use ordercast::{Connection, Error, Event, JoinRefusal, Member, NoticeReason, ViewCause};
+use ordercast_daemon::admin::{Event as ClusterEvent, RemovalReason, State, StatusReport};
 
 use crate::client::retry_refusals;
 use crate::escape::join_names;
@@ -22,6 +23,14 @@ pub struct StopArgs {
     cluster: bool,
 }
 
+/// What the views of `$daemons` have shown until the notice.
+#[derive(Default)]
+struct StopFailures {
+    daemon_names: Vec<String>,
+    /// A daemon reports the replays that it abandons by one member that it removes as a slow reader.
+    client_names: Vec<String>,
+}
+
 pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     let report = daemon.query_status()?;
     let state = report.status.state;
@@ -30,39 +39,94 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     let mut connection = Connection::connect(&daemon.socket)?;
     daemon.allow_daemon_group(connection.get_connection_id())?;
     retry_refusals(&mut connection, |connection| connection.join(DAEMON_GROUP))?;
+    let answer = wait_for_join(&mut connection)?;
+    let missing_names = answer.map(|snapshot| list_missing_names(&daemon, &report, &snapshot));
     daemon.request_cluster_stop()?;
-    if !report.absent_hosts.is_empty() {
-        let names = join_names(&report.absent_hosts);
+    let absent_names = list_absent_names(&report);
+    if !absent_names.is_empty() {
+        let names = join_names(&absent_names);
         write_diagnostic(format!("ordercast: these hosts are not in the cluster, and get no request: {names}"));
     }
-    let failed_names = wait_for_notice(&mut connection).context("the cluster may not have stopped")?;
+    let mut failures = wait_for_notice(&mut connection).context("the cluster may not have stopped")?;
     let is_stopping = |state| matches!(state, State::Stopping | State::Stopped);
     while daemon.query_status().is_ok_and(|report| is_stopping(report.status.state)) {
         thread::sleep(POLL_INTERVAL);
     }
-    ensure!(
-        failed_names.is_empty(),
-        "these daemons were removed as failed, so they may still run, and their accepted sends may be lost: {}",
-        join_names(&failed_names)
-    );
+    failures.daemon_names.extend(missing_names.map_err(|reason| {
+        anyhow!("the cluster has stopped, but failures are unknown because the join of {DAEMON_GROUP} failed: {reason}")
+    })?);
+    let problems = [
+        (
+            "these daemons were removed as failed, so they may still run, and their accepted sends may be lost",
+            failures.daemon_names,
+        ),
+        (
+            "these clients got slow_reader before their last events, and the logs of their daemons name any others",
+            failures.client_names,
+        ),
+    ];
+    let problems = problems.iter().filter(|(_, names)| !names.is_empty());
+    let messages = Vec::from_iter(problems.map(|(problem, names)| format!("{problem}: {}", join_names(names))));
+    ensure!(messages.is_empty(), messages.join("; "));
     Ok(())
 }
 
-/// Returns the daemons that were removed as failed before the notice `daemon_stopped`.
-fn wait_for_notice(connection: &mut Connection) -> anyhow::Result<Vec<String>> {
-    let mut failed_names = Vec::new();
+/// Returns the reason of each daemon's last removal among the recent events.
+fn collect_removals(report: &StatusReport) -> BTreeMap<&String, RemovalReason> {
+    BTreeMap::from_iter(report.recent_events.iter().filter_map(|recent| match &recent.event {
+        ClusterEvent::Removal { daemon, reason } => Some((daemon, *reason)),
+        _ => None,
+    }))
+}
+
+/// Lists the absent hosts, and the non-voters that have recently failed and not returned.
+fn list_absent_names(report: &StatusReport) -> Vec<String> {
+    let mut removals = collect_removals(report);
+    removals.retain(|_, reason| *reason != RemovalReason::GracefulStop);
+    report.status.daemons.iter().for_each(|daemon| _ = removals.remove(&daemon.name));
+    BTreeSet::from_iter(report.absent_hosts.iter().chain(removals.into_keys())).into_iter().cloned().collect()
+}
+
+/// A daemon's member name has an empty client name.
+fn iterate_daemon_names(members: &[Member]) -> impl Iterator<Item = &str> {
+    members.iter().filter_map(|member| member.name.strip_prefix('@'))
+}
+
+/// Lists the daemons of `report` that the later `snapshot` lacks, except those that are known to have stopped gracefully.
+fn list_missing_names(daemon: &SocketArgs, report: &StatusReport, snapshot: &[Member]) -> Vec<String> {
+    let present_names = BTreeSet::from_iter(iterate_daemon_names(snapshot));
+    let later_report = daemon.query_status().ok();
+    let removals = later_report.as_deref().map(collect_removals).unwrap_or_default();
+    let is_missing = |name: &&String| {
+        !present_names.contains(name.as_str()) && removals.get(name) != Some(&RemovalReason::GracefulStop)
+    };
+    report.status.daemons.iter().map(|daemon| &daemon.name).filter(is_missing).cloned().collect()
+}
+
+/// Returns the members in the connection's own join view, or the reason of the refusal.
+fn wait_for_join(connection: &mut Connection) -> anyhow::Result<Result<Vec<Member>, JoinRefusal>> {
+    loop {
+        match connection.receive(None).context("the stop was not requested")? {
+            Event::View(view) => return Ok(Ok(view.snapshot)),
+            Event::JoinRefused { reason, .. } => return Ok(Err(reason)),
+            _ => {}
+        }
+    }
+}
+
+/// Receives until the notice `daemon_stopped`.
+fn wait_for_notice(connection: &mut Connection) -> anyhow::Result<StopFailures> {
+    let mut failures = StopFailures::default();
     loop {
         match connection.receive(None) {
             Ok(Event::View(view)) if view.cause == ViewCause::DaemonFailed => {
-                // A daemon's member name has an empty client name.
-                failed_names
-                    .extend(view.changed.iter().filter_map(|member| member.name.strip_prefix('@')).map(String::from));
+                failures.daemon_names.extend(iterate_daemon_names(&view.changed).map(String::from));
             }
-            Ok(Event::JoinRefused { reason, .. }) => {
-                bail!("cannot join {DAEMON_GROUP} to report failed daemons: {reason}")
+            Ok(Event::View(view)) if view.cause == ViewCause::SlowReader => {
+                failures.client_names.extend(view.changed.iter().map(|member| member.name.to_string()));
             }
             Ok(_) => {}
-            Err(Error::Disconnected(NoticeReason::DaemonStopped)) => return Ok(failed_names),
+            Err(Error::Disconnected(NoticeReason::DaemonStopped)) => return Ok(failures),
             Err(error) => bail!(error),
         }
     }

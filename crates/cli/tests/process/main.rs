@@ -1,5 +1,6 @@
 //! Runs the `ordercast` binary as its users do, with real daemons on loopback.
 
+mod abandoned_replays;
 mod access_rules;
 mod alerts;
 mod bad_input;
@@ -25,6 +26,7 @@ mod send_waits;
 mod service_faults;
 mod snapshots;
 mod standard_error;
+mod stop_failures;
 mod stops;
 mod support;
 mod system_limits;

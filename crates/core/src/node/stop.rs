@@ -3,7 +3,8 @@
 //! The daemon reports its [`StopPhase`], and keeps voting and serving until it is removed or its generation ends. Its only
 //! timeout is that of a running daemon: `removal_timeout` without contact to a quorum.
 //!
-//! Invariant: a connection that a generation has served gets `daemon_stopped` only from the barrier in its stream.
+//! Invariant: a connection that a generation has served gets `daemon_stopped` only from the barrier in its stream, and
+//! never during a replay.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
 use crate::clients::submission::ClientTable;
+use crate::clients::subscribers::FinalReplays;
 use crate::format::config::GenerationRecord;
 use crate::format::datagram::Control;
 use crate::format::record::{StopPhase, StopReport};
@@ -32,6 +34,7 @@ pub(crate) struct Stop {
     pub has_queued_requests: bool,
     /// `ClientTable::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
+    final_replays: FinalReplays,
     report_at: Time,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
@@ -43,6 +46,7 @@ impl Stop {
             phase: StopPhase::Draining,
             has_queued_requests: false,
             initial_discarded_count: clients.discarded_request_count,
+            final_replays: FinalReplays::default(),
             report_at: Time(0),
             handover: None,
         }
@@ -57,10 +61,16 @@ impl Stop {
         !self.has_queued_requests && clients.count_unconfirmed_requests() == 0
     }
 
-    fn advance_phase(&mut self, context: &mut Context, clients: &ClientTable, participant: &Participant) {
+    fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
+        let is_cluster_stop = participant.delivery.stop_phase == StopPhase::Draining;
         self.phase = match phase {
-            StopPhase::Draining if self.is_drained(clients) => StopPhase::Drained,
+            StopPhase::Draining if !self.is_drained(clients) => return,
+            StopPhase::Draining
+                if !is_cluster_stop || self.final_replays.poll_end(context, clients, &mut participant.delivery) =>
+            {
+                StopPhase::Drained
+            }
             StopPhase::Drained if participant.delivery.stop_phase == StopPhase::Closing => StopPhase::Closing,
             StopPhase::Closing if self.check_closure(context, participant) => StopPhase::Closed,
             _ => return,
@@ -143,7 +153,7 @@ impl Lifecycle {
         if has_timed_out || participant.check_generation_end(context) {
             return Some(NoticeReason::NoQuorum);
         }
-        stop.advance_phase(context, &self.clients, participant);
+        stop.advance_phase(context, &mut self.clients, participant);
         stop.send_report(context, participant);
         None
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 pub use ordercast_core::DynamicSettings;
 pub use ordercast_core::metrics::{self, DurationHistogram};
-pub use ordercast_core::status::{Counters, Event, GroupStatus, GroupTraffic, Role, State, Status};
+pub use ordercast_core::status::{Counters, Event, GroupStatus, GroupTraffic, RemovalReason, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 pub use self::survey::{

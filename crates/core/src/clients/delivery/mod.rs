@@ -474,9 +474,10 @@ impl Delivery {
                 self.stop_phase = StopPhase::Closing;
                 for (client, connection_id) in Vec::from_iter(clients.iterate_clients()) {
                     clients.subscribers.report_progress(context.output, client, self.position);
+                    let reason = clients.subscribers.select_notice(client, NoticeReason::DaemonStopped);
                     clients.detach_client(client);
                     self.groups.close_connection(connection_id);
-                    context.output.end_client(client, NoticeReason::DaemonStopped);
+                    context.output.end_client(client, reason);
                 }
             }
             ClusterItem::Event(event) => {

@@ -719,7 +719,8 @@ impl ClientTable {
     /// Gives a notice to every client that waits for no tail, and discards the unordered requests.
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
         let ending_clients = self.iterate_clients().filter(|&(client, _)| !self.tail.has_client(client));
-        ending_clients.for_each(|(client, _)| output.end_client(client, reason));
+        ending_clients
+            .for_each(|(client, _)| output.end_client(client, self.subscribers.select_notice(client, reason)));
         let discarded_request_count =
             self.discarded_request_count + self.count_unconfirmed_requests() - self.count_costless_records();
         *self = Self {

@@ -1,10 +1,12 @@
 //! The connections that have sent a SUBSCRIBE: their PROGRESS frames, and their replays.
 
+mod abandonment;
 mod replay;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ordercast_wire::event::NoticeReason;
 use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent};
 
 use crate::clients::delivery::Delivery;
@@ -12,6 +14,7 @@ use crate::clients::submission::ClientTable;
 use crate::history::{ReplayOutput, ReplayPage, Replays};
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
+pub(crate) use abandonment::FinalReplays;
 pub(crate) use replay::Replay;
 
 /// Between two PROGRESS frames outside a replay. It must be much shorter than the history.
@@ -61,6 +64,11 @@ impl Subscribers {
 
     pub fn is_replaying(&self, client: ClientKey) -> bool {
         self.replays.contains_key(&client)
+    }
+
+    /// Returns the notice for a stream that ends now for `reason`. Ending a replay discards the events that it has not reached.
+    pub fn select_notice(&self, client: ClientKey, reason: NoticeReason) -> NoticeReason {
+        if self.is_replaying(client) { NoticeReason::SlowReader } else { reason }
     }
 
     /// Delivers an event that has a position, or holds it until the client's replay has reached that.
