@@ -131,9 +131,9 @@ impl Environment {
 }
 
 #[derive(Default)]
-struct DatagramRecorder {
+pub(crate) struct DatagramRecorder {
     destinations: Vec<SocketAddr>,
-    datagrams: Vec<(usize, Vec<u8>)>,
+    pub datagrams: Vec<(usize, Vec<u8>)>,
 }
 
 impl Output for DatagramRecorder {

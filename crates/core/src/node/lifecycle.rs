@@ -17,11 +17,10 @@ use crate::Time;
 use crate::clients::submission::ClientTable;
 use crate::controller::placement::CpuMeter;
 use crate::format::config::GenerationRecord;
-use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
+use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly, decode_control};
 use crate::format::host_list::HostList;
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
-use crate::format::version::decode_versioned;
 use crate::node::absence_timer::AbsenceTimer;
 use crate::node::admission::Admission;
 use crate::node::discovery::Discovery;
@@ -112,12 +111,11 @@ impl Lifecycle {
         source: SocketAddr,
         bytes: &[u8],
     ) -> Result<(), Malformed> {
-        let versions = context.config.tuning.supported_versions;
         match (Datagram::decode(bytes)?, &mut self.phase) {
-            (Datagram::Control(body), _) => self.handle_control(context, source, decode_versioned(body, versions)?),
+            (Datagram::Control(body), _) => self.handle_encoded_control(context, source, body)?,
             (Datagram::ControlFragment(header, fragment), _) => {
                 if let Some(body) = reassembly.add_fragment(header, fragment)? {
-                    self.handle_control(context, source, decode_versioned(&body, versions)?);
+                    self.handle_encoded_control(context, source, &body)?;
                 }
             }
             (Datagram::Entry(header, data), NodeState::Participating(participant)) => {
@@ -137,6 +135,18 @@ impl Lifecycle {
                 }
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_encoded_control(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        if let Some(message) = decode_control(body, context.config.tuning.supported_versions)? {
+            self.handle_control(context, source, message);
         }
         Ok(())
     }

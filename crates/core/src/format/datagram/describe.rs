@@ -1,9 +1,11 @@
 //! Names and descriptions of datagrams, for the simulator's faults and traces.
 
-use super::{Control, Datagram, Kind, Malformed, RingMessage};
+use super::{Control, Datagram, Kind, Malformed, RingMessage, decode_control};
 use crate::format::messages::origin::OriginMessage;
 use crate::format::messages::reformation::ReformationMessage;
-use crate::format::version::{VersionRange, decode_versioned};
+use crate::format::version::VersionRange;
+
+const ALL_VERSIONS: VersionRange = VersionRange { min: 0, max: u8::MAX };
 
 /// What [`get_datagram_kind`] returns in a cluster whose daemons have equal settings.
 #[rustfmt::skip]
@@ -16,7 +18,8 @@ pub const DATAGRAM_KINDS: &[&str] = &[
 /// Returns the name of a datagram's message type. Closely related types share one name.
 pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
     match Datagram::decode(bytes) {
-        Ok(Datagram::Control(body)) => decode_control(body).map_or("Malformed", |body| get_control_kind(&body)),
+        Ok(Datagram::Control(body)) => decode_control(body, ALL_VERSIONS)
+            .map_or("Malformed", |message| message.as_ref().map_or("Probe", get_control_kind)),
         Ok(Datagram::ControlFragment(..)) => "ControlFragment",
         Ok(Datagram::Entry(..)) => "Entry",
         Ok(Datagram::Channel(header, _)) => match header.kind {
@@ -30,10 +33,6 @@ pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
         },
         Err(Malformed) => "Malformed",
     }
-}
-
-fn decode_control(body: &[u8]) -> Result<Control, Malformed> {
-    decode_versioned(body, VersionRange { min: 0, max: u8::MAX })
 }
 
 fn get_control_kind(message: &Control) -> &'static str {
@@ -90,8 +89,9 @@ fn get_reformation_kind(message: &ReformationMessage) -> &'static str {
 /// Describes a datagram on one line, without its payload, for traces.
 pub fn describe_datagram(bytes: &[u8]) -> String {
     match Datagram::decode(bytes) {
-        Ok(Datagram::Control(body)) => match decode_control(body) {
-            Ok(message) => format!("{message:?}"),
+        Ok(Datagram::Control(body)) => match decode_control(body, ALL_VERSIONS) {
+            Ok(Some(message)) => format!("{message:?}"),
+            Ok(None) => "Probe of version 7".into(),
             Err(_) => "Malformed".into(),
         },
         Ok(Datagram::ControlFragment(header, _)) => format!("{header:?}"),

@@ -7,6 +7,7 @@ mod describe;
 mod limit;
 mod reassembly;
 mod suffix;
+mod version_7_probe;
 
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -16,8 +17,9 @@ pub(crate) use control::{Control, Identity, ProbeOptions, ReattachRequest, RingM
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use limit::DatagramLimit;
 pub(crate) use limit::ProbeTag;
-pub(crate) use reassembly::{Reassembly, write_control};
+pub(crate) use reassembly::{Reassembly, write_control, write_encoded_control};
 pub(crate) use suffix::Suffix;
+pub(crate) use version_7_probe::{decode_control, encode_version_7_probe};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(u8)]

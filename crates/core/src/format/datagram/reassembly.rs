@@ -25,8 +25,12 @@ pub(crate) fn write_control(
         // The other messages can reach a daemon outside the generation, which may not support its version.
         _ => append_encoded(&mut encoded, message),
     }
+    write_encoded_control(&encoded, max_datagram_bytes, output);
+}
+
+pub(crate) fn write_encoded_control(encoded: &[u8], max_datagram_bytes: usize, output: &mut dyn Output) {
     if encoded.len() < max_datagram_bytes {
-        return output.push_datagram(Kind::Control.as_bytes(), &encoded);
+        return output.push_datagram(Kind::Control.as_bytes(), encoded);
     }
     // Fragments of different sizes must not combine.
     let digest = (compute_digest(encoded.iter().copied()) ^ max_datagram_bytes as u64).into();

@@ -18,7 +18,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::base::daemon_set::{DaemonSet, Slot};
-use crate::format::datagram::{Control, ProbeOptions, SearchState, Suffix, compute_digest};
+use crate::format::datagram::{
+    Control, ProbeOptions, SearchState, Suffix, compute_digest, encode_version_7_probe, write_encoded_control,
+};
 use crate::format::host_list::HostList;
 use crate::format::messages::admission::{JoinRequest, RefusalReply};
 use crate::format::status::{Event, RefusalReason};
@@ -129,6 +131,15 @@ pub(crate) fn send_probe_with_options(
     let max_founding_version = Suffix(context.config.tuning.max_founding_version);
     let probe = Control::Probe { join_request, settings, is_founding_vote, options, max_founding_version };
     context.broadcast_control(destinations, &probe);
+}
+
+/// For hosts that have not answered a probe, which a build of protocol version 7 cannot decode.
+fn send_version_7_probe(context: &mut Context, join_request: &JoinRequest, destinations: &[SocketAddr]) {
+    if !destinations.is_empty() {
+        let encoded = encode_version_7_probe(join_request, &context.config.settings);
+        context.output.begin_datagrams(destinations);
+        write_encoded_control(&encoded, context.get_datagram_bytes(), context.output);
+    }
 }
 
 /// Returns the index of the host that has both `name` and `address`. A daemon with another name has only reused that.
@@ -410,7 +421,11 @@ impl Discovery {
         {
             return true;
         }
-        send_probe(context, join_request, &list_addresses(context, silent_hosts.iterate_slots()), false);
+        let addresses = list_addresses(context, silent_hosts.iterate_slots());
+        send_probe(context, join_request, &addresses, false);
+        if self.survey_round_count > 0 {
+            send_version_7_probe(context, join_request, &addresses);
+        }
         // Until the first round is answered, up to half of the hosts are silent only because no probe has reached them.
         if self.survey_round_count > 0 && !self.has_confirmed_majority(context, hosts, join_request) {
             *self.silent_hosts = silent_hosts;
@@ -474,6 +489,10 @@ impl Discovery {
             .filter_map(|host| host.address)
             .collect();
         self.probe_hosts(context, join_request, &others);
+        let is_unanswered = !is_recent(context, self.redirected_at.or(Some(self.started_at)));
+        if is_unanswered && Some(random_index) != own_index && !self.is_searching(context, random_index) {
+            send_version_7_probe(context, join_request, config.hosts[random_index].address.as_slice());
+        }
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
             self.probe_at = context.now + get_probe_interval(context);
             let options = ProbeOptions {

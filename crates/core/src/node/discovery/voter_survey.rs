@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, list_addresses, send_probe};
+use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, list_addresses, send_probe, send_version_7_probe};
 use crate::base::daemon_set::DaemonSet;
 use crate::format::messages::admission::JoinRequest;
 use crate::format::timeouts::Timeouts;
@@ -58,6 +58,7 @@ impl Discovery {
         }
         self.voter_survey.probed_duration += get_probe_interval(context);
         send_probe(context, join_request, &addresses, false);
+        send_version_7_probe(context, join_request, &addresses);
         false
     }
 }
