@@ -27,6 +27,21 @@ Chosen: `sequencer/membership/access_requirement.rs`. None of the others was bui
 
 **Wrong guess.** `access = []` looked like the statement "no rules". But it has always denied everything, and two tests rely on that. A new meaning would have opened the daemons with such a stored file, so it stays, and one rule with empty prefixes allows everything.
 
-**What remains.** A cold start cannot tell before a majority with rules has joined. A cluster of one has nothing to compare with. A file that is cut off inside or between its rules, or between `[[hosts]]` tables, is still valid.
+## Cuts inside the tables
 
-**Tests.** `file_that_is_cut_off_before_the_end_of_hosts_is_refused` tries every length. Also `package_migrates_only_a_complete_file_without_hosts`, and the modules `access_requirement` and `access_rules`.
+After that, a file was still valid if it was cut off inside or between its `[[access]]` or `[[hosts]]` tables, and at a cold start a daemon without its rules served clients. A rule that loses its `uids` applies to everybody, and tools that sort keys write `uids` last.
+
+**No rule on the text alone can detect that.** The part of a file before its first `[[access]]` is itself a file that 0.3.0 documents, and both must open. A required last line, a count of the tables, or a required `access` would each need an edit of every stored file, and of every program that generates one.
+
+**Fix.** The daemon keeps the access rules, the host names and the socket's mode of the last file that it has accepted. It refuses a file that has lost one of them exactly where the text ends, whatever the order of the tables. The last line `# end` states that such a file is complete. 0.3.0 reads that as a comment, so a rollback works. The package keeps the record in `/var/lib/ordercast`, so that it outlasts a reboot.
+
+| Rejected | Problem |
+| --- | --- |
+| Refuse any prefix of the last text | The documented removal of `previous_hosts` is one. It also misses a changed file that is cut off |
+| Refuse a sole daemon's reload without `access` | That is the documented way to remove its rules, and scripts use it |
+
+**Cost.** A deliberate removal of all rules, or of several `[[hosts]]` tables at a cold start, needs that line once.
+
+**What remains.** A start without the record: the first one, or one after a reboot if the record is in a tmpfs. A reload that removes all rules while no majority of several hosts has any. In both, the input equals that of a correct run. `first_start_refuses_a_truncated_file` is the expected failure.
+
+**Tests.** `file_that_is_cut_off_before_the_end_of_hosts_is_refused` tries every length. Also `package_migrates_only_a_complete_file_without_hosts`, and the modules `access_requirement` and `access_rules`. `config::truncation` tries every length of files with tables. The two earlier tests in `access_rules` delete the record, so that they still reach the cluster's rule.

@@ -6,6 +6,41 @@ use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command};
 
 const RULES: &str = "access=[{ join = ['depot/'] }]";
 
+/// Leaves the cluster to detect the missing rules, as at a host's first start.
+fn remove_accepted_file(cluster: &TestCluster, index: usize) {
+    std::fs::remove_file(cluster.get_socket_path(index).with_extension("sock.accepted")).unwrap();
+}
+
+/// Bug 1025.
+#[test]
+fn sole_daemon_does_not_restart_with_a_truncated_file() {
+    let mut cluster = TestCluster::start(1, &[RULES]);
+    cluster.stop_daemon(0);
+    let path = cluster.get_config_path(0);
+    let text = std::fs::read_to_string(&path).unwrap();
+    let truncated_text = text.split_once("[[access]]").unwrap().0;
+    std::fs::write(&path, truncated_text).unwrap();
+    cluster.restart_daemon(0).unwrap();
+    assert_eq!(cluster.wait_for_exit(0, TIMEOUT).unwrap().code(), Some(1));
+    assert_contains(&cluster.read_log(0), &["access is missing", "may be cut off", "`# end`"]);
+
+    std::fs::write(&path, format!("{truncated_text}# end\n")).unwrap();
+    cluster.restart_daemon(0).unwrap();
+    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
+}
+
+/// Bug 1025.
+#[test]
+fn reload_refuses_a_rule_that_is_cut_off_before_its_uids() {
+    let cluster = TestCluster::start(1, &[]);
+    let path = cluster.get_config_path(0);
+    let truncated_text = std::fs::read_to_string(&path).unwrap() + "[[access]]\nsend = ['']\n";
+    std::fs::write(&path, format!("{truncated_text}uids = [54321]\n")).unwrap();
+    cluster.run_command(0, &["reload"], b"");
+    std::fs::write(&path, truncated_text).unwrap();
+    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["uids and gids", "cut off"]);
+}
+
 #[test]
 fn daemon_neither_reloads_nor_restarts_without_its_rules() {
     let mut cluster = TestCluster::start(3, &[RULES]);
@@ -13,6 +48,7 @@ fn daemon_neither_reloads_nor_restarts_without_its_rules() {
     run_command(&mut cluster.build_command(2, &["reload"]), b"").expect_failure(&["access is missing", "cut off"]);
 
     cluster.stop_daemon(2);
+    remove_accepted_file(&cluster, 2);
     cluster.restart_daemon(2).unwrap();
     cluster.wait_for_status(2, "the refusal", |report| !report.status.refusals.is_empty());
     assert_contains(&cluster.run_command(2, &["status"], b""), &["searching", "configuration mismatch: access is"]);
@@ -30,6 +66,7 @@ fn daemon_without_rules_exits_once_a_majority_with_rules_has_started() {
         cluster.wait_for_exit(index, TIMEOUT).unwrap();
     }
     cluster.edit_config(0, |config| config.access = None);
+    remove_accepted_file(&cluster, 0);
     (0..2).for_each(|index| cluster.restart_daemon(index).unwrap());
     cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
     cluster.restart_daemon(2).unwrap();

@@ -8,6 +8,7 @@ mod reload;
 mod risks;
 #[cfg(test)]
 mod tests;
+mod truncation;
 
 use std::fmt;
 use std::fs::File;
@@ -29,6 +30,8 @@ pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::lease::{MAX_LEASE, MIN_LEASE};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
+use truncation::FileEnd;
+pub(crate) use truncation::ProtectedSettings;
 
 use crate::build_info::get_supported_versions;
 pub use crate::clients::AccessRule;
@@ -69,6 +72,7 @@ pub struct ConfigSource {
 pub struct Config {
     /// The values as written, with the overrides of [`ConfigSource`].
     pub file: ConfigFile,
+    pub(crate) file_end: FileEnd,
     /// See [`ConfigSource::format_absolute_path`].
     pub(crate) path: Option<String>,
     pub node: ordercast_core::Config,
@@ -179,7 +183,8 @@ impl ConfigSource {
                  restore hosts, or for a cluster of one daemon, write `hosts = []` before the first table"
             );
             adjust(&mut file)?;
-            self.resolve_config(file, path.parent().unwrap_or(path), running_address, lookup_timeout)
+            let config = self.resolve_config(file, path.parent().unwrap_or(path), running_address, lookup_timeout)?;
+            Ok(Config { file_end: FileEnd::from_text(&text)?, ..config })
         };
         load_file().with_context(|| path.display().to_string())
     }
@@ -287,6 +292,7 @@ impl ConfigSource {
         let path = self.format_absolute_path();
         Ok(Config {
             file,
+            file_end: FileEnd::Complete,
             path,
             node,
             endpoints,

@@ -3,6 +3,7 @@
 //! One wake-up takes a `ppoll`, a `recvmmsg`, an `epoll_wait` for the clients and a `sendmmsg`, each of the last three
 //! only if it may have work, and one write for each client that it wakes.
 
+mod accepted_file;
 mod addresses;
 mod control;
 mod cpu_sampler;
@@ -23,6 +24,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use accepted_file::AcceptedFile;
 use anyhow::Context;
 pub use control::Controller;
 use ordercast_core::status::{Role, State};
@@ -75,6 +77,7 @@ pub struct EventLoop {
     history: History,
     priority: Priority,
     restore_guard: RestoreGuard,
+    accepted_file: AcceptedFile,
     lease_file: LeaseFile,
     generation_file: GenerationFile,
     _process_file: Option<ProcessFile>,
@@ -110,6 +113,7 @@ impl EventLoop {
         let network = Network::bind_sockets(config)?;
         let clients = ClientServer::bind(config.get_client_options(), read_clock())
             .with_context(|| format!("cannot listen at socket_path = {:?}", config.socket_path))?;
+        let accepted_file = AcceptedFile::open(config)?;
         let mut node_config = config.node.clone();
         node_config.tuning.receive_buffer_bytes = network.get_usable_buffer_bytes();
         if config.file.hosts.is_empty() {
@@ -151,6 +155,7 @@ impl EventLoop {
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
+            accepted_file,
             lease_file,
             generation_file,
             _process_file: process_file,

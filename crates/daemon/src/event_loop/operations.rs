@@ -10,7 +10,7 @@ use ordercast_core::status::{Role, State};
 use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport, get_build_info};
 use crate::clock::read_clock;
-use crate::config::{Config, MISSING_ACCESS_RULES};
+use crate::config::{Config, MISSING_ACCESS_RULES, ProtectedSettings};
 use crate::logging::set_log_level;
 use crate::reload_signal::ReloadSignal;
 
@@ -201,6 +201,8 @@ impl EventLoop {
         self.config.check_replaced_names(&config)?;
         self.check_reload(&config.node)?;
         anyhow::ensure!(config.file.access.is_some() || !self.node.must_keep_access_rules(), MISSING_ACCESS_RULES);
+        self.accepted_file.settings.check_reload(&config)?;
+        let protected_settings = ProtectedSettings::from_config(&config);
         self.generation_file.set_keys(&config.keys)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
         if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {
@@ -215,6 +217,7 @@ impl EventLoop {
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         self.node.set_settings(&config.node)?;
+        self.accepted_file.store_settings(protected_settings);
         self.lease_file.store_limit(self.node.get_lease_limit(), read_clock());
         self.config.node.settings.set_dynamic_settings(config.node.settings.get_dynamic_settings());
         self.node_deadline = Time(0);
