@@ -8,4 +8,4 @@
 
 **Holders that stay unreachable.** After that wait, `Replay::set_start` took the result although it was not final, and reported no gap. That is right for crashed holders, which are removed by then, but not for active ones behind a partial partition.
 [The last check](independent-check.md#resumption) found it. With 24 daemons, and a reader's daemon that reached 4 of the others, `listen --oldest` printed none of 600 messages in two of three runs, and all without the fault.
-Such a replay now ends with `lost`.
+Such a replay then ended with `lost`, which was false too: see [2907](bug-2907-oldest-replay-omits-history.md).

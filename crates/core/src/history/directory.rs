@@ -83,6 +83,15 @@ impl Directory {
         self.candidates.insert(address, Candidate { is_active: false, asked_at: Some(now) });
     }
 
+    /// Forgets the spans that the source at `address` was about to discard, and returns whether that explains the failure
+    /// of a read after `position`.
+    pub fn remove_expiring_spans(&mut self, address: SocketAddr, position: u64) -> bool {
+        let Some(Source { inventory, .. }) = self.sources.get_mut(&address) else { return false };
+        let expiring_position = inventory.expiring_position;
+        inventory.spans.iter_mut().for_each(|(_, span)| span.after = span.after.max(expiring_position));
+        position < expiring_position
+    }
+
     /// Whether every daemon that can store a span has answered.
     pub fn is_complete(&self) -> bool {
         self.has_daemon_list && self.candidates.is_empty()

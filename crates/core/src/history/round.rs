@@ -40,16 +40,25 @@ pub(super) struct Messages {
 }
 
 pub(super) enum RoundError {
-    /// No source that the directory lists has some message.
-    Incomplete,
+    /// No source that the directory listed has some message. That `is_conclusive` if every daemon had answered before the
+    /// round began, because the round has not read from those that answered later.
+    Incomplete {
+        is_conclusive: bool,
+    },
     TooLarge,
-    SourceFailure(SocketAddr),
+    /// The source has not answered a read after `position`, or has refused it. It may still have the messages.
+    SourceFailure {
+        address: SocketAddr,
+        position: u64,
+    },
+    CorruptSource(SocketAddr),
 }
 
 pub(super) struct Round {
     selection: Selection,
     /// Those that are not complete.
     pub reads: Vec<Read>,
+    has_complete_directory: bool,
     chain_sum: u64,
     last_message_position: Option<u64>,
     messages: Messages,
@@ -135,7 +144,8 @@ impl Round {
         // Daemons that replay at the same time must not all begin with the same sources.
         context.random.shuffle(&mut reads);
         let messages = Messages { span, index: Vec::new(), frames: Vec::new() };
-        Self { selection, reads, chain_sum: 0, last_message_position: None, messages }
+        let has_complete_directory = directory.is_complete();
+        Self { selection, reads, has_complete_directory, chain_sum: 0, last_message_position: None, messages }
     }
 
     pub fn get_span(&self) -> Span {
@@ -173,8 +183,10 @@ impl Round {
         poll_reads(context, outbox, window, &self.selection, &mut self.reads);
         while let Some(index) = self.reads.iter().position(|read| read.is_complete() || read.has_failed) {
             let read = self.reads.remove(index);
-            if read.has_failed || self.add_messages(&read).is_err() {
-                return Some(Err(RoundError::SourceFailure(read.source)));
+            if read.has_failed {
+                return Some(Err(RoundError::SourceFailure { address: read.source, position: read.end.position }));
+            } else if self.add_messages(&read).is_err() {
+                return Some(Err(RoundError::CorruptSource(read.source)));
             }
         }
         let span @ Span { after, through } = self.get_span();
@@ -185,7 +197,7 @@ impl Round {
         }
         let expected_sum = self.last_message_position.map(|position| compute_link(after, position.max(after)));
         if expected_sum != Some(self.chain_sum) {
-            return Some(Err(RoundError::Incomplete));
+            return Some(Err(RoundError::Incomplete { is_conclusive: self.has_complete_directory }));
         }
         let (mut index, frames) = (std::mem::take(&mut self.messages.index), std::mem::take(&mut self.messages.frames));
         index.sort_by_key(|message| message.position);

@@ -212,3 +212,31 @@ impl Sequencer {
         self.emit_item(CONNECTION_ITEM, &[connection_id], body.into(), DaemonSet::from_slot(slot));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::host_list::HostList;
+    use crate::format::version::VersionRange;
+
+    /// Bug 3011.
+    #[test]
+    fn decoded_snapshot_is_indexed_in_bounded_steps() {
+        let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
+        let shard_count = 4 * STEP_SUBSCRIPTION_COUNT as u32;
+        for shard_index in 0..shard_count {
+            let prefix = OwnedPrefix { prefix: "a".into(), shard_index, shard_count };
+            sequencer.subscriptions.insert_subscription((0, u64::from(shard_index % 16)), &prefix);
+        }
+        let version = sequencer.get_settings().protocol_version;
+        let versions = VersionRange { min: version, max: version };
+        let mut copy = Sequencer::decode_snapshot(&sequencer.encode_snapshot(), versions).unwrap();
+        let (mut next_key, mut counts) = (Some((0, 0)), Vec::new());
+        while let Some(key) = next_key {
+            counts.push(copy.subscriptions.index.subscription_count);
+            next_key = copy.index_subscriptions(key);
+        }
+        assert_eq!(counts, [0, 1, 2, 3].map(|index| index * STEP_SUBSCRIPTION_COUNT));
+        assert_eq!(copy.subscriptions.get_checksum(), sequencer.subscriptions.get_checksum());
+    }
+}

@@ -1,5 +1,7 @@
 //! The history and its replay. Each run's final check requires that a replay has exactly the messages of the live order.
 
+mod verdicts;
+
 use std::time::Duration;
 
 use ordercast_core::status::{Counters, Role};
@@ -439,16 +441,20 @@ fn oldest_position_reports_holders_that_stay_unreachable() {
 
 /// Bug 2363. No page is read, because no message precedes the join.
 #[test]
-fn oldest_position_of_an_idle_cluster_ends_as_lost_if_its_holders_stay_unreachable() {
-    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+fn oldest_position_of_an_idle_cluster_ends_as_expired_if_its_holders_stay_unreachable() {
+    let mut parameters = build_follower_parameters();
+    parameters.tuning.history_duration = 20 * SECOND;
+    let mut cluster = HistoryCluster::start_default(parameters);
     let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
     cluster.simulation.get_workload_mut().mean_interval = 100 * SECOND;
     cluster.simulation.run_for(SECOND);
     let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
     let fault = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
     let replay = cluster.start_replay(leaf, None, ALL_GROUPS);
-    cluster.simulation.wait_until("the replay ends", 30 * SECOND, |cluster| cluster.get_replay_end(replay).is_some());
-    assert_eq!(cluster.simulation.cluster.get_replay_end(replay).unwrap().err(), Some(HistoryGap::Lost));
+    cluster.simulation.run_for(15 * SECOND);
+    assert_eq!(cluster.simulation.cluster.get_replay_end(replay), None);
+    cluster.simulation.wait_until("the replay ends", 8 * SECOND, |cluster| cluster.get_replay_end(replay).is_some());
+    assert_eq!(cluster.simulation.cluster.get_replay_end(replay).unwrap().err(), Some(HistoryGap::Expired));
     cluster.simulation.cluster.heal_fault(fault);
     cluster.simulation.finish_run();
 }

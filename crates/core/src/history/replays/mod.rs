@@ -1,6 +1,7 @@
 //! The replays of a daemon's clients. One round runs at a time, for all replays that continue in its span, so neither this
 //! daemon's memory nor the work of the replicas grows with the number of its clients.
 
+mod failure;
 mod oldest;
 mod replay;
 
@@ -18,6 +19,7 @@ use crate::format::messages::history::{Filter, Inventory, ReplyPart, RequestId, 
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
+use failure::Evidence;
 use oldest::OldestSearch;
 use replay::Replay;
 
@@ -221,6 +223,21 @@ impl Replays {
         due.min_by_key(|(_, replay)| (is_fair.then_some(replay.served_number), replay.span.after)).map(|(&key, _)| key)
     }
 
+    /// If the replay of `leader` has failed before the expired position, returns the latest one that is also before it, and
+    /// the end of a span that all of those cover. One incomplete round then counts for all, so they do not fail in turn.
+    fn select_expired_leader(&self, leader: ClientKey) -> Option<(ClientKey, u64)> {
+        let (Replay { span, failure, .. }, expired_position) =
+            (&self.replays[&leader], self.directory.find_expired_position());
+        if failure.is_none() || span.after >= expired_position || self.round_number.is_multiple_of(FAIR_ROUND_INTERVAL)
+        {
+            return None;
+        }
+        let expired = self.replays.iter().filter(|(_, each)| each.waits_before(expired_position.min(span.through)));
+        let (&client, latest) = expired.clone().max_by_key(|(_, each)| each.span.after)?;
+        let ends = expired.map(|(_, each)| each.span.through).filter(|&end| end > latest.span.after);
+        Some((client, ends.fold(expired_position, u64::min)))
+    }
+
     /// Starts the survey that the replay of `leader` needs, and returns whether that has ended.
     fn poll_directory(
         &mut self,
@@ -256,10 +273,11 @@ impl Replays {
         self.round_number += 1;
         self.messages = None;
         if self.replays[&leader].needs_start {
-            return self.continue_search(context, outbox, leader);
+            return self.continue_search(context, environment, outbox, leader);
         }
+        let (leader, max_position) = self.select_expired_leader(leader).unwrap_or((leader, u64::MAX));
         let Replay { span: Span { after, through }, round_length, failure, .. } = self.replays[&leader];
-        let mut span = Span { after, through: after.saturating_add(round_length) };
+        let mut span = Span { after, through: after.saturating_add(round_length).min(max_position) };
         let mut clients = vec![leader];
         let others = self.replays.iter().filter(|&(&client, each)| client != leader && each.needs_round());
         clients.extend(others.filter(|(_, each)| each.continues_in(span)).map(|(&client, _)| client));
@@ -289,15 +307,25 @@ impl Replays {
         self.round = Some((Round::new(context, &self.directory, outbox, (span, filter), true), Purpose::Pages(leader)));
     }
 
-    fn continue_search(&mut self, context: &mut Context, outbox: &mut Outbox, leader: ClientKey) {
+    fn continue_search(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        outbox: &mut Outbox,
+        leader: ClientKey,
+    ) {
         let through = self.replays[&leader].span.through;
-        let search = self.search.get_or_insert_with(|| OldestSearch::new(&self.directory, through));
+        let search = self.search.get_or_insert_with(|| OldestSearch::new(context, &self.directory, through));
         let (next_span, position) = (search.get_next_span(), search.position);
-        let is_final = self.directory.is_complete() || position <= self.directory.find_limit_position(context);
+        let (is_conclusive, is_available) = (search.is_conclusive, environment.is_available);
         for replay in self.replays.values_mut().filter(|replay| replay.needs_start) {
             replay.served_number = self.round_number;
             if next_span.is_none() {
-                replay.set_start(context, position, is_final);
+                replay.set_start(
+                    context,
+                    position,
+                    Evidence { directory: &self.directory, is_conclusive, is_available },
+                );
             }
         }
         let create_round = |span| Round::new(context, &self.directory, outbox, (span, Some(Filter::default())), false);
@@ -314,13 +342,21 @@ impl Replays {
         (span, purpose): (Span, Purpose),
         result: Result<Messages, RoundError>,
     ) {
-        (self.has_results, self.has_failed_source) = (true, matches!(result, Err(RoundError::SourceFailure(_))));
+        self.has_results = true;
+        self.has_failed_source = matches!(result, Err(RoundError::SourceFailure { .. } | RoundError::CorruptSource(_)));
         let round_number = self.round_number;
         let participants = self.replays.iter_mut().filter(|(_, replay)| replay.round_number == round_number);
         match (result, purpose) {
-            (Err(RoundError::SourceFailure(address)), _) => self.directory.remove_source(context.now, address),
-            (result, Purpose::Search) => {
-                self.search.iter_mut().for_each(|each| each.record_result(span, result.is_ok()))
+            (Err(RoundError::SourceFailure { address, position }), _) => {
+                if !self.directory.remove_expiring_spans(address, position) {
+                    self.directory.remove_source(context.now, address);
+                }
+            }
+            (Err(RoundError::CorruptSource(address)), _) => _ = self.directory.sources.remove(&address),
+            (Ok(_), Purpose::Search) => self.search.iter_mut().for_each(|each| each.record_success(span)),
+            (Err(error), Purpose::Search) => {
+                let is_conclusive = matches!(error, RoundError::Incomplete { is_conclusive: true });
+                self.search.iter_mut().for_each(|each| each.record_failure(span, is_conclusive));
             }
             (Ok(messages), _) => {
                 let length = (span.through - span.after) as f64 * participants.count().max(1) as f64;
@@ -329,14 +365,19 @@ impl Replays {
             (Err(RoundError::TooLarge), _) => {
                 participants.for_each(|(_, replay)| replay.round_length = (span.through - span.after).div_ceil(8))
             }
-            (Err(RoundError::Incomplete), Purpose::Pages(leader)) => {
-                // The gap can be anywhere in the span. A replay's first failure is never final.
-                let is_affected = |(client, replay): &(&ClientKey, &mut Replay)| {
-                    replay.span.covers(span) || (**client == leader && replay.failure.is_none())
-                };
-                for (_, replay) in participants.filter(is_affected) {
-                    replay.served_number = round_number;
-                    replay.record_failure(context, &self.directory, environment.is_available);
+            (Err(RoundError::Incomplete { is_conclusive }), Purpose::Pages(leader)) => {
+                let (directory, is_available) = (&self.directory, environment.is_available);
+                let has_expired = span.after < directory.find_expired_position();
+                for (&client, replay) in &mut self.replays {
+                    // The gap can be anywhere in the span. A replay's first failure is never final.
+                    let is_concerned =
+                        replay.round_number == round_number || (has_expired && replay.waits_before(span.after + 1));
+                    let has_gap = is_concerned && replay.span.covers(span);
+                    if has_gap || (client == leader && replay.failure.is_none()) {
+                        replay.served_number = round_number;
+                        let is_conclusive = is_conclusive && has_gap;
+                        replay.record_failure(context, Evidence { directory, is_conclusive, is_available });
+                    }
                 }
             }
         }

@@ -2,23 +2,27 @@
 
 use crate::format::messages::history::Span;
 use crate::history::directory::Directory;
+use crate::transport::context::Context;
 
 pub(super) struct OldestSearch {
-    /// The starts of the stored spans that can still be the result. Ascending.
+    /// The starts of the stored spans, and the end of the expired ones, that can still be the result. Ascending.
     candidates: Vec<u64>,
     /// The history is complete after this position.
     pub position: u64,
+    /// Whether every daemon had answered before the candidates were listed, and before each failed round began.
+    pub is_conclusive: bool,
 }
 
 impl OldestSearch {
-    pub fn new(directory: &Directory, through: u64) -> Self {
+    pub fn new(context: &Context, directory: &Directory, through: u64) -> Self {
         let inventories = directory.sources.values().map(|source| &source.inventory);
         let starts =
             inventories.flat_map(|each| each.spans.iter().map(|(_, span)| span.after.max(each.expiring_position)));
+        let starts = starts.chain([directory.find_limit_position(context)]);
         let mut candidates = Vec::from_iter(starts.filter(|&start| start < through));
         candidates.sort_unstable();
         candidates.dedup();
-        Self { candidates, position: through }
+        Self { candidates, position: through, is_conclusive: directory.is_complete() }
     }
 
     /// Returns the span to test, unless `position` is the result.
@@ -26,10 +30,13 @@ impl OldestSearch {
         self.candidates.get(self.candidates.len() / 2).map(|&after| Span { after, through: self.position })
     }
 
-    pub fn record_result(&mut self, span: Span, is_complete: bool) {
-        self.candidates.retain(|&start| if is_complete { start < span.after } else { start > span.after });
-        if is_complete {
-            self.position = span.after;
-        }
+    pub fn record_success(&mut self, span: Span) {
+        self.candidates.retain(|&start| start < span.after);
+        self.position = span.after;
+    }
+
+    pub fn record_failure(&mut self, span: Span, is_conclusive: bool) {
+        self.candidates.retain(|&start| start > span.after);
+        self.is_conclusive &= is_conclusive;
     }
 }

@@ -5,35 +5,20 @@ use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
 use ordercast_wire::subscription::{HistoryGap, Target};
 
+use super::failure::{Evidence, Failure};
+use crate::Tuning;
 use crate::format::messages::history::{Filter, Span};
 use crate::format::routing::{GroupName, Route};
 use crate::format::timeouts::Timeouts;
-use crate::history::directory::Directory;
 use crate::history::matcher::{Matcher, hash_name};
 use crate::history::round::{Message, Messages};
 use crate::transport::context::Context;
-use crate::{Time, Tuning};
 
 /// The positions of a replay's first round: about 0.4 s at 150,000 sends/s.
 const INITIAL_ROUND_LENGTH: u64 = 1 << 17;
 /// The length of a round follows the density of the last one, so that it has about this size.
 const TARGET_ROUND_BYTES: usize = 2 << 20;
 const MAX_GROWTH_FACTOR: u64 = 8;
-
-/// The incomplete rounds at a replay's present position.
-#[derive(Clone, Copy)]
-pub(super) struct Failure {
-    first_at: Time,
-    pub last_at: Time,
-    pub retry_at: Time,
-}
-
-impl Failure {
-    fn new(context: &Context, first_at: Time) -> Self {
-        let delay = context.get_duration(Timeouts::HISTORY_SURVEY_INTERVAL).max((context.now - first_at) / 2);
-        Self { first_at, last_at: context.now, retry_at: context.now + delay }
-    }
-}
 
 pub(super) struct Replay {
     /// The positions that remain. Its start is meaningless while `needs_start`.
@@ -89,6 +74,11 @@ impl Replay {
         self.max_page_bytes > 0 && self.gap.is_none() && (self.needs_start || !self.span.is_empty())
     }
 
+    /// Whether it waits for a round that starts before `position`.
+    pub fn waits_before(&self, position: u64) -> bool {
+        self.needs_round() && !self.needs_start && self.span.after < position
+    }
+
     /// Whether its next position is in `span`.
     pub fn continues_in(&self, span: Span) -> bool {
         !self.needs_start && !self.span.is_empty() && span.contains(self.span.after + 1)
@@ -134,38 +124,34 @@ impl Replay {
         scanned_count
     }
 
-    /// Takes the result of a search for the oldest position. Unless that `is_final`, a daemon that has not answered can have
-    /// older messages, and the search is repeated until that daemon would have been removed. If it remains, the replay fails.
-    pub fn set_start(&mut self, context: &Context, position: u64, is_final: bool) {
-        let first_at = self.failure.map_or(context.now, |failure| failure.first_at);
-        if is_final {
+    /// Takes the result of a search for the oldest position. One that omits unexpired messages needs the same evidence
+    /// as [`HistoryGap::Lost`].
+    pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence) {
+        let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
+        if position <= directory.find_limit_position(context)
+            || failure.is_confirmed(directory, context.get_duration(Timeouts::HISTORY_LOSS_WAIT))
+        {
             (self.span.after, self.needs_start) = (position.min(self.span.through), false);
-        } else if context.now - first_at >= context.get_absence_limit() {
-            self.gap = Some(HistoryGap::Lost);
         } else {
-            self.failure = Some(Failure::new(context, first_at));
+            self.gap = failure.has_outlasted_history(context, directory).then_some(HistoryGap::Expired);
+            self.failure = Some(failure);
         }
     }
 
-    /// Notes that a round from this replay's position was incomplete, and decides whether that is final.
-    ///
-    /// The first survey omits the leaves, a segment can move during any one, and a suspended daemon can return.
-    pub fn record_failure(&mut self, context: &Context, directory: &Directory, is_available: bool) {
-        let now = context.now;
-        let first_at = self.failure.filter(|_| is_available).map_or(now, |failure| failure.first_at);
-        let (elapsed, has_new_survey) = (now - first_at, self.failure.is_some() && directory.includes_leaves);
+    /// Notes that a round within this replay's span was incomplete, and decides whether that is final.
+    pub fn record_failure(&mut self, context: &Context, evidence: Evidence) {
+        let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
         let [interval, loss_wait] =
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
         let has_expired = self.span.after < directory.find_expired_position();
-        let wait = match (has_expired && !self.is_from_oldest, directory.is_complete()) {
-            (true, true) => interval,
-            (true, false) | (false, true) => loss_wait,
-            (false, false) => context.get_absence_limit(),
+        let is_final = match has_expired && !self.is_from_oldest {
+            true => failure.is_confirmed(directory, interval) || failure.has_lasted(directory, loss_wait),
+            false => failure.is_confirmed(directory, loss_wait),
         };
-        let reason = if has_expired { HistoryGap::Expired } else { HistoryGap::Lost };
-        self.gap = (has_new_survey && elapsed >= wait).then_some(reason);
-        let failure = Failure::new(context, first_at);
-        self.failure = Some(if has_new_survey { failure } else { Failure { retry_at: now, ..failure } });
-        self.needs_start = self.is_from_oldest;
+        self.gap = match is_final {
+            true => Some(if has_expired { HistoryGap::Expired } else { HistoryGap::Lost }),
+            false => failure.has_outlasted_history(context, directory).then_some(HistoryGap::Expired),
+        };
+        (self.failure, self.needs_start) = (Some(failure), self.is_from_oldest);
     }
 }
