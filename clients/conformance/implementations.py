@@ -11,7 +11,9 @@ from pathlib import Path
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
 BACKLOG_FEATURES = frozenset({"backlog_file", "spare_descriptor", "private_descriptor_table"})
-FEATURES = BACKLOG_FEATURES | {"socket", "shared_memory", "cursors", "elections", "read_ahead", "resumption"}
+PYTHON_FEATURES = frozenset({"queued_flush", "getters_after_close"})
+TRANSPORT_FEATURES = frozenset({"socket", "shared_memory", "read_ahead"})
+FEATURES = BACKLOG_FEATURES | PYTHON_FEATURES | TRANSPORT_FEATURES | {"cursors", "elections", "resumption"}
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ def collect_features() -> dict[str, frozenset[str]]:
     features = {
         name: BACKLOG_FEATURES
         | ({"cursors", "elections", "resumption", "shared_memory" if "shared-memory" in name else "socket"})
+        | (PYTHON_FEATURES if name.startswith("python") else set())
         for name in (
             "rust-shared-memory",
             "rust-socket",

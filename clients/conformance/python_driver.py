@@ -9,7 +9,8 @@ import json
 import sys
 from enum import Enum
 from functools import partial
-from time import perf_counter
+from threading import Thread
+from time import perf_counter, sleep
 from typing import Any
 
 import ordercast
@@ -101,6 +102,21 @@ async def receive_messages(connection: Any, count: int) -> None:
         count -= type(await connection.receive() if is_async else connection.receive()) is ordercast.Message
 
 
+def wait_for_queued_request(connection: Any) -> None:
+    while not connection._scheduler.request_queue:
+        sleep(0.001)
+
+
+async def flush_behind_send(connection: Any, group: str, timeout: float) -> None:
+    send_message = partial(connection.send, group, b"", timeout=None)
+    if inspect.iscoroutinefunction(connection.send):
+        await asyncio.wait([asyncio.create_task(send_message())], timeout=0)
+    else:
+        Thread(target=send_message, daemon=True).start()
+        wait_for_queued_request(connection)
+    await resolve_result(connection.flush(timeout))
+
+
 async def run_commands(connect: Any, reconnecting_class: Any) -> None:
     connection: Any = None
     for line in sys.stdin:
@@ -121,7 +137,7 @@ async def run_commands(connect: Any, reconnecting_class: Any) -> None:
                 result = connection.member
             elif command == "open":
                 connection, result = reconnecting_class(**arguments), None
-            elif command in ("time_exchange", "send_messages", "receive_messages"):
+            elif command in ("time_exchange", "send_messages", "receive_messages", "flush_behind_send"):
                 result = await globals()[command](connection, **arguments)
             elif command == "close":
                 result = await resolve_result(getattr(connection, "aclose", connection.close)(**arguments))

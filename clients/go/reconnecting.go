@@ -20,6 +20,11 @@ type ReconnectingConnection struct {
 	connector   connector
 	memberships memberships
 	elections   elections
+	// members is nil if views are not tracked. It and ownID are as of the last event that Receive has returned.
+	members memberTable
+	ownID   uint64
+	// finalContinuation is that of the application at the start of Close, which discards events and can reconnect.
+	finalContinuation Start
 	// ownEvents are the library's events that the application has not received: ConnectionLost, and two for each term.
 	ownEvents []Event
 	// reportedFailure is the text of the last ConnectFailed since the last connection.
@@ -40,6 +45,10 @@ func NewReconnectingConnection(optionList ...Option) (*ReconnectingConnection, e
 		return nil, err
 	}
 	c := &ReconnectingConnection{monitor: newMonitor(), memberships: newMemberships()}
+	if options.tracksViews {
+		// A request can take an event from a channel before the application receives it.
+		c.members, options.tracksViews = memberTable{}, false
+	}
 	if c.connector, err = newConnector(options, &c.monitor.notifier); err != nil {
 		return nil, err
 	}
@@ -51,24 +60,22 @@ func NewReconnectingConnection(optionList ...Option) (*ReconnectingConnection, e
 	return c, nil
 }
 
-// GetMembers is like [Connection.GetMembers], and returns nil without a connection.
+// GetMembers is like [Connection.GetMembers]. It returns nil from [ConnectionLost] until the next join view.
 func (c *ReconnectingConnection) GetMembers(group string) []Member {
 	c.monitor.mutex.Lock()
 	defer c.monitor.mutex.Unlock()
-	if channel := c.channel.Load(); channel != nil {
-		return channel.members.listMembers(group)
-	}
-	return nil
+	return c.members.listMembers(group)
 }
 
 // GetLastCursor is like [Connection.GetLastCursor]. With [WithResume], the cursor outlasts each connection.
+// Close does not change it.
 func (c *ReconnectingConnection) GetLastCursor() (cursor Cursor, hasCursor bool) {
 	c.monitor.mutex.Lock()
 	defer c.monitor.mutex.Unlock()
-	if c.resumer != nil && len(c.resumer.readAhead.entries) > 0 {
-		return c.resumer.readAhead.entries[0].continuation.getCursor()
+	if c.monitor.isClosed {
+		return c.finalContinuation.getCursor()
 	}
-	return c.getContinuation().getCursor()
+	return c.getReceivedContinuation().getCursor()
 }
 
 // Receive waits for the next event. The end of a connection is the event [ConnectionLost], and no error.
@@ -78,10 +85,17 @@ func (c *ReconnectingConnection) GetLastCursor() (cursor Cursor, hasCursor bool)
 // *[SendsDeniedError] for the denials that the end of the connection has discarded. Receive can be called again after
 // each of those. A *[RejectedError] is a rejection that no retry can resolve.
 func (c *ReconnectingConnection) Receive(ctx context.Context) (Event, error) {
-	if c.resumer != nil {
-		return c.monitor.receiveEvent(ctx, c.pollResumingEvent)
-	}
-	return c.monitor.receiveEvent(ctx, c.pollEvent)
+	return c.monitor.receiveEvent(ctx, func() (event Event, err error) {
+		if c.resumer != nil {
+			event, err = c.pollResumingEvent()
+		} else {
+			event, err = c.pollEvent()
+		}
+		if c.members != nil {
+			c.updateMembers(event)
+		}
+		return event, err
+	})
 }
 
 // Close is like [Connection.Close], for the sends that no received [ConnectionLost] has listed. It ends every term.
@@ -94,6 +108,7 @@ func (c *ReconnectingConnection) Close(ctx context.Context) error {
 	if err := c.monitor.startClose(); err != nil {
 		return err
 	}
+	c.finalContinuation = c.getReceivedContinuation()
 	c.elections.withdrawCandidacies()
 	if c.resumer != nil {
 		return c.closeResuming(ctx)
@@ -109,6 +124,25 @@ func (c *ReconnectingConnection) Close(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *ReconnectingConnection) updateMembers(receivedEvent Event) {
+	switch event := receivedEvent.(type) {
+	case *View:
+		c.members.applyView(event, c.ownID)
+	case *Connected:
+		c.ownID = event.Member.ConnectionID
+	case *ConnectionLost:
+		c.members = memberTable{}
+	}
+}
+
+// getReceivedContinuation returns the start after the events that Receive has returned.
+func (c *ReconnectingConnection) getReceivedContinuation() Start {
+	if c.resumer != nil && len(c.resumer.readAhead.entries) > 0 {
+		return c.resumer.readAhead.entries[0].continuation
+	}
+	return c.getContinuation()
 }
 
 // getContinuation returns the start after the events that pollEvent has returned.

@@ -6,6 +6,7 @@
  * The end of a connection fails the requests, unless the client resumes. They then wait for the next one.
  */
 
+import { recordSendFailure } from "./closer.js";
 import {
   ClosedError,
   ClosingError,
@@ -13,6 +14,7 @@ import {
   OutcomeUnknownError,
   ReceiveBufferFullError,
   RefusedError,
+  SendDeniedError,
   TimeoutError,
 } from "./errors.js";
 import type { ConnectionEvent, Refusal } from "./events.js";
@@ -74,7 +76,7 @@ function getQueuedBytes({ frame }: Request): number {
 export class Channel {
   /** That of the current connection, or of the current or next attempt. */
   session: Session;
-  /** Whether a call has failed because of the connection's end, which `close` then does not report. */
+  /** Whether a caller has learned of the connection's end, which `close` then does not report. */
   isEndReported = false;
   /** Whether this connection has ended before it accepted a join or leave, which no flush can then confirm. */
   hasUnsentChange = false;
@@ -155,6 +157,13 @@ export class Channel {
     this.#flushRequestedBytes = 0;
     this.#lastSendBytes = 0;
     this.#refusedCount = 0;
+  }
+
+  /** It must precede the rejection of a call. An exit before the handlers of that can run must still report a loss. */
+  markEndReported(): void {
+    queueMicrotask(() => {
+      this.isEndReported = true;
+    });
   }
 
   /** Rejects the requests that wait for the next connection. */
@@ -451,7 +460,8 @@ export class Channel {
     try {
       request.call.resolve(request.hooks.complete(failure));
     } catch (error) {
-      this.isEndReported ||= isEndingError(failure?.error);
+      if (isEndingError(failure?.error)) this.markEndReported();
+      if (error instanceof SendDeniedError || error instanceof OutcomeUnknownError) recordSendFailure(error);
       request.call.reject(error);
     }
   }

@@ -13,11 +13,15 @@ import { PendingCall, validateWaitOptions, type WaitOptions } from "./waits.js";
 /** With the default `removal_timeout`, a notice or the silence timeout gives a precise error earlier. */
 export const DEFAULT_CLOSE_TIMEOUT_MS = 15_000;
 const EXIT_POLL_INTERVAL_MS = 1;
+// In a worker thread, `process.stderr` has no descriptor.
+const STDERR_DESCRIPTOR = 2;
 
 const openClosers = new Set<Closer>();
 /** The error of a send whose rejection no handler can have observed yet. */
 let unobservedFailure: { error: unknown } | undefined;
 let hasExitListener = false;
+/** Whether `closeAtExit` has run. The application's own exit listeners can follow it. */
+let hasClosedAtExit = false;
 
 function createTimeoutError(timeoutMs: number): TimeoutError {
   return new TimeoutError(`the sends were not confirmed within timeoutMs = ${timeoutMs}, and can be lost`);
@@ -25,7 +29,7 @@ function createTimeoutError(timeoutMs: number): TimeoutError {
 
 function reportLoss(error: unknown): void {
   process.exitCode ||= 1;
-  writeSync(process.stderr.fd, `ordercast: the process exits with a failed or unconfirmed send: ${error}\n`);
+  writeSync(STDERR_DESCRIPTOR, `ordercast: the process exits with a failed or unconfirmed send: ${error}\n`);
 }
 
 function closeAtExit(): void {
@@ -38,10 +42,12 @@ function closeAtExit(): void {
       reportLoss(error);
     }
   }
+  hasClosedAtExit = true;
 }
 
 /** Makes an exit report `error`, unless the handlers of the send's promise can run first. */
 export function recordSendFailure(error: unknown): void {
+  if (hasClosedAtExit) reportLoss(error);
   if (unobservedFailure !== undefined) return;
   unobservedFailure = { error };
   queueMicrotask(() => {

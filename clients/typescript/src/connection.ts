@@ -12,6 +12,7 @@ import {
   listDestinations,
   type Payload,
 } from "./frames.js";
+import { MemberTable } from "./member-table.js";
 import { type ConnectOptions, createConnectTarget, type SendOptions } from "./options.js";
 import { Receiver } from "./receiver.js";
 import {
@@ -43,6 +44,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
   readonly #channel: Channel;
   readonly #receiver: Receiver<ConnectionEvent>;
   readonly #closer: Closer;
+  readonly #members: MemberTable;
   #isClosed = false;
   /** The joins and subscriptions that are accepted or still wait. */
   #joinCount = 0;
@@ -53,6 +55,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
     readonly member: Member,
   ) {
     this.#channel = channel;
+    this.#members = new MemberTable(member.connectionId);
     channel.openConnection();
     this.#receiver = new Receiver({
       takeEvent: () => this.#takeEvent(),
@@ -166,7 +169,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
 
   /** Returns the members of `group` by connection id, as of the last received event. A non-member gets undefined. */
   getMembers(group: string): Member[] | undefined {
-    return this.#channel.session.getMembers(group);
+    return this.#members.getMembers(group);
   }
 
   /**
@@ -208,9 +211,10 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
     if (this.#isClosed) throw new ClosedError();
     const event = this.#channel.takeEvent();
     const { endError } = this.#channel.session;
+    if (event !== undefined) this.#members.applyEvent(event);
     if (event !== undefined || endError === undefined) return event;
-    this.#channel.isEndReported = true;
-    this.#closer.cancelCloseAtExit();
+    this.#channel.markEndReported();
+    queueMicrotask(() => this.#closer.cancelCloseAtExit());
     throw endError;
   }
 }

@@ -174,7 +174,8 @@ export class EventDecoder {
     const service = reader.readEnum(SERVICES, "service");
     const groups = [];
     for (let count = reader.readU8(); count > 0; count--) groups.push(reader.readName());
-    const encoded = reader.bytes.subarray(start, reader.offset);
+    // A copy, because the application can transfer the buffer, which it shares with the payload.
+    const encoded = Buffer.from(reader.bytes.subarray(start, reader.offset));
     this.#lastEnvelope = { encoded, sender, service, groups: Object.freeze(groups) };
     return this.#lastEnvelope;
   }

@@ -87,7 +87,7 @@ export class Message {
     readonly service: Service,
     /** All destinations of the message, whether or not this connection has joined them. */
     readonly groups: readonly string[],
-    /** A small payload shares up to 64 KiB of memory with other events, so copy one that you retain. */
+    /** A small payload shares up to 64 KiB of memory with other events, so copy one that you retain or transfer. */
     readonly payload: Buffer,
     /** Whether it comes from the history. */
     readonly isReplayed = false,

@@ -128,7 +128,7 @@ export class ReconnectingConnection implements AsyncIterable<ReconnectingEvent>,
     await this.#reconnector.changeMembership("leave", prefix, options);
   }
 
-  /** See `Connection.getLastCursor`. With `resume`, it outlasts each connection. */
+  /** See `Connection.getLastCursor`. With `resume`, it outlasts each connection. `close` does not change it. */
   getLastCursor(): string | undefined {
     const cursor = this.#reconnector.getLastCursor();
     return cursor && formatCursor(cursor);

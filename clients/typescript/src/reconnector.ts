@@ -6,7 +6,7 @@
  */
 
 import { Channel, type RequestHooks } from "./channel.js";
-import type { Closable } from "./closer.js";
+import { type Closable, recordSendFailure } from "./closer.js";
 import { Elections } from "./elections.js";
 import {
   ClosedError,
@@ -22,6 +22,7 @@ import {
 import { EventQueue } from "./event-queue.js";
 import type { ConnectionEvent, Member, ReconnectingEvent } from "./events.js";
 import { encodeChange } from "./frames.js";
+import { MemberTable } from "./member-table.js";
 import { Memberships } from "./memberships.js";
 import type { EventSource } from "./receiver.js";
 import { Resumption } from "./resumption.js";
@@ -41,6 +42,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   readonly elections = new Elections((change) => this.#queueEvent(change));
 
   readonly #events = new EventQueue();
+  readonly #members = new MemberTable();
   readonly #memberships = new Memberships();
   readonly #sends: SendLog;
   /** Undefined without the option. */
@@ -48,6 +50,8 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   readonly #channel: Channel;
   #member: Member | undefined;
   #isClosed = false;
+  /** The application's cursor at the start of `close`, which discards events and can reconnect. */
+  #finalCursor: Cursor | undefined;
   #isConnecting = false;
   #retryTime = 0;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -72,7 +76,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   }
 
   getMembers(group: string): Member[] | undefined {
-    return this.member && this.#channel.session.getMembers(group);
+    return this.#members.getMembers(group);
   }
 
   getFencingToken(name: string): bigint | undefined {
@@ -81,6 +85,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   }
 
   getLastCursor(): Cursor | undefined {
+    if (this.#isClosed) return this.#finalCursor;
     const entry = this.#events.first;
     return entry === undefined ? this.#getStreamCursor() : entry.earlierCursor;
   }
@@ -154,7 +159,9 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#requireOpen();
     this.#isInTransition = true;
     try {
-      return this.#advanceToEvent();
+      const event = this.#advanceToEvent();
+      if (event !== undefined && event.type !== "message") this.#handleReceivedEvent(event);
+      return event;
     } finally {
       this.#isInTransition = false;
     }
@@ -171,6 +178,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
 
   beginClose(): Channel | undefined {
     const { isEndReported } = this.#channel;
+    this.#finalCursor = this.getLastCursor();
     this.#isClosed = true;
     this.#resumption?.beginClose();
     this.#channel.beginClose();
@@ -184,6 +192,12 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#channel.disconnect();
   }
 
+  #handleReceivedEvent(event: ReconnectingEvent): void {
+    this.#members.applyEvent(event);
+    if (event.type === "connection_lost" && event.unknownSends.length > 0) recordSendFailure(event.cause);
+    else if (event.type === "outcome_unknown") recordSendFailure(new OutcomeUnknownError(event.unknownSends));
+  }
+
   #requireOpen(): void {
     if (this.#isClosed) throw new ClosedError();
   }
@@ -191,7 +205,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   #requireConnection(): void {
     this.#requireOpen();
     if (this.#member !== undefined || this.#resumption !== undefined) return;
-    this.#channel.isEndReported = true;
+    this.#channel.markEndReported();
     throw new NotConnectedError();
   }
 

@@ -5,17 +5,10 @@
  * `bufferedBytes` is their size in memory.
  */
 
+import { markAsUntransferable } from "node:worker_threads";
 import { EventDecoder, FieldReader } from "./decoder.js";
 import { DisconnectedError, ProtocolError, RejectedError, SendDeniedError } from "./errors.js";
-import {
-  type ConnectionEvent,
-  isRemoval,
-  Member,
-  NOTICE_REASONS,
-  REJECT_REASONS,
-  type Refusal,
-  type View,
-} from "./events.js";
+import { type ConnectionEvent, Member, NOTICE_REASONS, REJECT_REASONS, type Refusal } from "./events.js";
 import { FrameType, getCostBytes, getFrameType, HEADER_BYTES, LENGTH_BYTES } from "./frames.js";
 import { Queue } from "./queue.js";
 import { type Cursor, parseCursor } from "./subscriptions.js";
@@ -82,7 +75,6 @@ export class Session {
   /** Each has one or more complete event frames. */
   #batches = new Queue<Buffer>();
   #batchOffset = 0;
-  readonly #groups = new Map<string, Map<bigint, Member>>();
 
   get isReceiveBufferFull(): boolean {
     return this.bufferedBytes >= this.receiveLimitBytes;
@@ -150,11 +142,6 @@ export class Session {
     return new SendDeniedError();
   }
 
-  getMembers(group: string): Member[] | undefined {
-    const members = this.#groups.get(group);
-    return members && [...members.values()].sort((left, right) => (left.connectionId < right.connectionId ? -1 : 1));
-  }
-
   /** Returns why the request in `frame` must not be written now. */
   getRefusal(frame: Buffer): Refusal | undefined {
     if (this.#isDaemonFull && getFrameType(frame) === FrameType.send) return "daemon_buffer_full";
@@ -188,7 +175,7 @@ export class Session {
         this.hasProgress ||= type === FrameType.progress;
         const isEventExpected = this.member !== undefined && this.#fragmentedEvent === undefined;
         if (!isEventExpected || !EVENT_TYPES.has(type)) {
-          if (batchStart < offset) this.#appendBatch(Buffer.from(bytes.subarray(batchStart, offset)));
+          this.#copyBatch(bytes, batchStart, offset);
           batchStart = end;
           this.#handleControlFrame(type, new FieldReader(bytes, offset + HEADER_BYTES, end));
         }
@@ -196,9 +183,17 @@ export class Session {
       }
     } finally {
       // The events before an invalid frame are valid.
-      if (batchStart < offset) this.#appendBatch(Buffer.from(bytes.subarray(batchStart, offset)));
+      this.#copyBatch(bytes, batchStart, offset);
     }
     return offset;
+  }
+
+  #copyBatch(bytes: Buffer, start: number, end: number): void {
+    if (start >= end) return;
+    const batch = Buffer.from(bytes.subarray(start, end));
+    // The transfer of one payload to a worker would detach the other events.
+    markAsUntransferable(batch.buffer);
+    this.#appendBatch(batch);
   }
 
   #appendBatch(batch: Buffer): void {
@@ -262,23 +257,9 @@ export class Session {
   /** `subscribed` is no cursor, because it can precede the report of a gap. */
   #applyEvent(event: ConnectionEvent): void {
     const { type } = event;
-    if (type === "view") this.#applyView(event);
     if (type === "tail_marker") this.#hasTailMarker = true;
     if (this.#hasTailMarker) return;
     if (type === "message" || type === "view") this.lastCursor = event;
     else if (type === "progress") this.lastCursor = parseCursor(event.cursor);
-  }
-
-  #applyView(view: View): void {
-    if (view.snapshot.length > 0) {
-      this.#groups.set(view.group, new Map(view.snapshot.map((member) => [member.connectionId, member])));
-      return;
-    }
-    const members = this.#groups.get(view.group);
-    for (const member of view.changed) {
-      if (!isRemoval(view.cause)) members?.set(member.connectionId, member);
-      else if (member.connectionId === this.member?.connectionId) this.#groups.delete(view.group);
-      else members?.delete(member.connectionId);
-    }
   }
 }

@@ -49,7 +49,43 @@ for (const [kind, connectStatement] of Object.entries(CONNECT_STATEMENTS)) {
     const [, { stderr }] = await Promise.all([daemon.acceptPeer(), runProgram(daemon, handledSend)]);
     assert.equal(stderr, "");
   });
+
+  test(`${kind}: an exit fails for the rejected send of a later exit listener`, async (context) => {
+    const daemon = new MockDaemon(context);
+    const result = runProgram(daemon, "process.on('exit', () => connection.send('g', ''))");
+    await Promise.all([daemon.acceptPeer(), assert.rejects(result, { code: 1, stderr: /send: ClosedError/ })]);
+  });
+
+  for (const call of ["leave('g')", "flush()", "receive()"]) {
+    test(`${kind}: an exit fails for a lost send after ${call} that was not awaited`, async (context) => {
+      const daemon = new MockDaemon(context);
+      const waitForCrash = "await new Promise((resolve) => process.stdin.once('data', () => setTimeout(resolve, 20)))";
+      const result = runProgram(daemon, `await connection.send('g', ''); ${waitForCrash}; connection.${call}`);
+      const peer = await daemon.acceptPeer();
+      await peer.readFrame();
+      peer.socket.destroy().on("close", () => result.child.stdin?.end("crashed"));
+      await assert.rejects(result, { code: 1, stderr: /unconfirmed send: DaemonLostError/ });
+    });
+  }
+
+  test(`${kind}: an exit succeeds once a handler has seen the loss of a send`, async (context) => {
+    const daemon = new MockDaemon(context);
+    const result = runProgram(daemon, "await connection.send('g', ''); try { await connection.flush() } catch {}");
+    const peer = await daemon.acceptPeer();
+    await peer.readFrame();
+    peer.socket.destroy();
+    assert.equal((await result).stderr, "");
+  });
 }
+
+test("the exit of a worker thread reports a rejected send", async (context) => {
+  const statements = "new ordercast.ReconnectingConnection().send('g', ''); process.exit(0);";
+  const url = `data:text/javascript,import * as ordercast from "${LIBRARY_URL}"; ${statements}`;
+  const source = `new worker_threads.Worker(new URL(${JSON.stringify(url)})).on("exit", process.exit);`;
+  const env = { ORDERCAST_SOCKET: new MockDaemon(context).socketPath };
+  const result = promisify(execFile)(process.execPath, ["--eval", source], { env });
+  await assert.rejects(result, { code: 1, stderr: /unconfirmed send: NotConnectedError/ });
+});
 
 test("resuming: an exit fails if a send waits for a connection", async (context) => {
   const statements = "new ordercast.ReconnectingConnection({ resume: true }).send('g', '')";

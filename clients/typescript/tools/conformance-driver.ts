@@ -133,6 +133,9 @@ async function runCommand(command: Command): Promise<unknown> {
     case "receive":
     case "close":
       return connection[command.command]({ timeoutMs });
+    case "flush_behind_send":
+      void connection.send(group, "");
+      return connection.flush({ timeoutMs });
     case "get_members":
       return connection.getMembers(group);
     case "join_election":

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use ordercast::waiter::{FlushTarget, Waiter};
 use ordercast::{
-    Connection, Cursor, Error, Prefix, ReconnectingConnection, ReconnectingEvent, Result, Service, Start, Target,
+    Connection, Cursor, Error, Member, Prefix, ReconnectingConnection, ReconnectingEvent, Result, Service, Start,
+    Target,
 };
 
 pub enum Client {
@@ -19,6 +20,13 @@ impl Client {
         match self {
             Self::Plain { connection, .. } => Some(connection),
             Self::Reconnecting(connection) => connection.get_connection(),
+        }
+    }
+
+    pub fn list_members(&self, group: &str) -> Vec<Member> {
+        match self {
+            Self::Plain { connection, .. } => connection.get_members(group).into_iter().flatten().cloned().collect(),
+            Self::Reconnecting(connection) => connection.get_members(group).into_iter().flatten().cloned().collect(),
         }
     }
 

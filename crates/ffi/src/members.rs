@@ -94,8 +94,7 @@ pub unsafe extern "C" fn ordercast_get_members(
         // SAFETY: The header requires valid pointers.
         let (output, group) = unsafe { (clear_output("list", list)?, convert_name("group", group)?) };
         lock_client(connection, |client| {
-            let members = client.get_connection().and_then(|connection| connection.get_members(group));
-            *output = export_members(members.into_iter().flatten().cloned());
+            *output = export_members(client.list_members(group));
             Ok(())
         })
     })

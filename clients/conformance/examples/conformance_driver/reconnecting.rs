@@ -35,6 +35,9 @@ impl<'a> ReconnectingClient<'a> {
                 return Ok(format_own_event(event, self.get_inner()));
             }
             Command::GetLastCursor => return Ok(json!(self.get_inner().get_last_cursor())),
+            Command::GetMembers { group } => {
+                return Ok(json!(self.get_inner().get_members(&group).map(format_members)));
+            }
             Command::Subscribe(subscription) => {
                 let (start, targets) = subscription.parse_arguments()?;
                 self.get_inner().subscribe(start, &targets)?

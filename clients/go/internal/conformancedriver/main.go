@@ -100,6 +100,25 @@ func (d *driver) sendMessage(ctx context.Context, c *command) (any, error) {
 	}
 }
 
+// observedContext reports that a call has begun to wait.
+type observedContext struct {
+	context.Context
+	reportWait func()
+}
+
+func (c observedContext) Done() <-chan struct{} {
+	c.reportWait()
+	return c.Context.Done()
+}
+
+func (d *driver) flushBehindSend(ctx context.Context, group string) error {
+	waitContext, reportWait := context.WithCancel(ctx)
+	defer reportWait()
+	go d.reconnecting.Send(observedContext{context.Background(), reportWait}, ordercast.Agreed, []string{group}, nil)
+	<-waitContext.Done()
+	return d.connection.Flush(ctx)
+}
+
 func (d *driver) subscribeToTargets(ctx context.Context, c *command) error {
 	start, isKeyword := map[string]ordercast.Start{"now": ordercast.StartNow(), "oldest": ordercast.StartOldest()}[c.Start]
 	if !isKeyword {
@@ -155,6 +174,8 @@ func (d *driver) runCommand(c *command) (result any, err error) {
 		return nil, nil
 	case "flush":
 		return nil, d.connection.Flush(ctx)
+	case "flush_behind_send":
+		return nil, d.flushBehindSend(ctx, c.Group)
 	case "close":
 		return nil, d.connection.Close(ctx)
 	case "receive":

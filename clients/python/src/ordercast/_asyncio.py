@@ -67,7 +67,7 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
     def get_members(self, group: str) -> list[Member] | None:
         """See `Connection.get_members`."""
         self._socket.require_owner()
-        return self._session.get_members(group)
+        return self._session.members.get_members(group)
 
     def _get_close_operation(self, timeout: float | None) -> Operation | None:
         return None if self._socket.is_inherited() else self._confirm_last_sends(timeout)

@@ -75,7 +75,7 @@ class Connection(Channel, BlockingMixin[Event]):
         """Returns the members of `group` by connection id, as of the last received event. A non-member gets `None`."""
         self._socket.require_owner()
         with self._lock:
-            return self._session.get_members(group)
+            return self._session.members.get_members(group)
 
     def _wait_for_close(self, timeout: float | None) -> None:
         if not self._socket.is_inherited():

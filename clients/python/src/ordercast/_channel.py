@@ -87,6 +87,10 @@ def get_deadline(timeout: float | None) -> float:
     return monotonic() + timeout
 
 
+def create_flush_timeout_error(timeout: float | None) -> TimeoutError:
+    return TimeoutError(f"the requests were not ordered within timeout={timeout} s")
+
+
 class Channel:
     """The base class of both connection types."""
 
@@ -99,6 +103,7 @@ class Channel:
         # A partly written frame, and its unwritten bytes.
         self._partial_frame = b""
         self._unwritten = memoryview(b"")
+        self._on_partial_frame_written: Callable[[], None] | None = None
         self._written_frame_count = 0
         self._write_blocked_time: float | None = None
         self._is_write_closed = False
@@ -217,7 +222,7 @@ class Channel:
         return None
 
     def _write_request(self, frame: bytes, deadline: float, on_write: Callable[[], None] | None = None) -> Operation:
-        """Calls `on_write` as soon as the socket has taken the first byte, even if the operation is then abandoned.
+        """Calls `on_write` once the socket has taken the last byte, even if the operation is abandoned earlier.
 
         No earlier call may be waiting to write.
         """
@@ -238,15 +243,10 @@ class Channel:
             if self._poll_socket() or self._is_write_closed:
                 continue
             self._require_buffer_space()
-            now, wakeup_time, needs_write = monotonic(), deadline, refusal is None
+            wakeup_time, needs_write = deadline, refusal is None
             if refusal is None:
-                if self._write_blocked_time is None:
-                    self._write_blocked_time = now
-                if now < self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT:
-                    wakeup_time = self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT
-                else:
-                    refusal = Refusal.SEND_WINDOW_FULL
-            if refusal is not None and now >= deadline:
+                refusal, wakeup_time = self._get_blocked_write_refusal(deadline)
+            if refusal is not None and monotonic() >= deadline:
                 self._refused_count += 1
                 raise RefusedError(refusal)
             calls.enqueue_request()
@@ -254,27 +254,50 @@ class Channel:
             yield self._create_wait(wakeup_time, needs_write)
         if frame[_codec.LENGTH_BYTES] == _codec.SEND:
             self._last_send_bytes = session.sent_bytes + (get_cost_bytes(frame) if self._unwritten else 0)
-        if on_write is not None:
+        if self._unwritten:
+            self._on_partial_frame_written = on_write
+            yield from self._finish_request()
+        elif on_write is not None:
             on_write()
         calls.dequeue_request(call)
-        # A partly written frame cannot be withdrawn, so only the daemon's silence timeout bounds this wait.
-        expected_count = self._written_frame_count + bool(self._unwritten)
+
+    def _finish_request(self) -> Operation:
+        """A partly written frame cannot be withdrawn, so only the daemon's silence timeout bounds this wait.
+
+        The call stays the first request, because a resuming client repeats it after the end of the connection.
+        """
+        self._calls.enqueue_request()
+        expected_count = self._written_frame_count + 1
         while self._written_frame_count < expected_count:
             if self._is_write_closed:
                 raise self._get_request_error()
             if not self._poll_socket():
-                yield self._create_wait(math.inf)
+                refusal, wakeup_time = self._get_blocked_write_refusal(math.inf)
+                self._calls.set_refusal(refusal)
+                yield self._create_wait(wakeup_time)
 
-    def _flush(self, timeout: float | None) -> Operation:
-        session, deadline = self._session, get_deadline(timeout)
-        timeout_error = TimeoutError(f"the requests were not ordered within timeout={timeout} s")
-        reported_count = session.reported_denial_count
-        calls = self._calls
-        calls.enqueue_request()
-        while not calls.is_first_request():
+    def _get_blocked_write_refusal(self, deadline: float) -> tuple[Refusal | None, float]:
+        """Returns the refusal that a full socket causes, and when to ask again, which is then `deadline`."""
+        now = monotonic()
+        if self._write_blocked_time is None:
+            self._write_blocked_time = now
+        refusal_time = self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT
+        return (None, refusal_time) if now < refusal_time else (Refusal.SEND_WINDOW_FULL, deadline)
+
+    def _enqueue_flush(self, deadline: float, timeout_error: TimeoutError) -> Operation:
+        """Holds back later requests, and waits until the earlier ones have ended, on whichever connection."""
+        self._calls.enqueue_request()
+        while not self._calls.is_first_request():
             if monotonic() >= deadline:
                 raise timeout_error
             yield self._create_idle_wait(deadline - monotonic())
+
+    def _flush(self, timeout: float | None) -> Operation:
+        session, deadline = self._session, get_deadline(timeout)
+        timeout_error = create_flush_timeout_error(timeout)
+        reported_count = session.reported_denial_count
+        calls = self._calls
+        yield from self._enqueue_flush(deadline, timeout_error)
         while (earlier_frame := self._write_backlog()) is not None and not self._is_write_closed:
             if not self._poll_socket():
                 self._require_buffer_space()
@@ -467,6 +490,9 @@ class Channel:
             self._written_frame_count += 1
             if unwritten is not frame:
                 self._partial_frame, self._unwritten = b"", memoryview(b"")
+                on_write, self._on_partial_frame_written = self._on_partial_frame_written, None
+                if on_write is not None:
+                    on_write()
         except BlockingIOError:
             return False
         except (BrokenPipeError, ConnectionResetError):

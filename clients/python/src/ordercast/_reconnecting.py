@@ -45,7 +45,7 @@ class _ReconnectingBase:
         return self._reconnector.get_member()
 
     def get_last_cursor(self) -> Cursor | None:
-        """See `Connection.get_last_cursor`. With `resume`, it outlasts each connection."""
+        """See `Connection.get_last_cursor`. With `resume`, it outlasts each connection. `close` does not change it."""
         return self._read_state(lambda _: self._reconnector.get_last_cursor(), "")
 
     def get_members(self, group: str) -> list[Member] | None:

@@ -38,6 +38,7 @@ from ._events import (
     Start,
     Target,
 )
+from ._members import MemberTable
 from ._memberships import Memberships
 from ._rejoining import RejoiningChannel
 from ._resumption import Resumption
@@ -94,7 +95,10 @@ class Reconnector:
         """The current connection, the current attempt, or the last of them."""
         self._handshake: Operation | None = self.channel._connect(*self._connect_arguments)
         self._member: Member | None = None
+        self._members = MemberTable()
         self._is_closed = False
+        # The application's cursor at the start of `close`, which discards events and can reconnect.
+        self._final_cursor: Cursor | None = None
         self._retry_time, self._retry_delay = 0.0, _MIN_RETRY_DELAY
         self._reported_failure: str | None = None
         # That of the latest connection.
@@ -109,10 +113,10 @@ class Reconnector:
         return None if self._is_closed else self._member
 
     def get_last_cursor(self) -> Cursor | None:
-        return None if self._member is None else self.channel._session.get_last_cursor()
+        return self._final_cursor if self._is_closed else self._get_received_cursor()
 
     def get_members(self, group: str) -> list[Member] | None:
-        return None if self._member is None else self.channel._session.get_members(group)
+        return self._members.get_members(group)
 
     def get_fencing_token(self, name: str) -> int | None:
         is_open = self.get_member() is not None and self.channel._session.end_error is None
@@ -120,14 +124,16 @@ class Reconnector:
 
     def confirm_last_sends(self, timeout: float | None) -> Operation:
         """The wait of `close`, which ends every term first."""
-        self._is_closed, self._member = True, None
+        self._begin_close()
+        self._member = None
         for event in self._events:
             if type(event) is ConnectionLost and event.unknown_sends and not self.channel._is_end_reported:
                 raise event.cause.with_traceback(None)
         yield from self.channel._confirm_last_sends(timeout)
 
     def close_connection(self) -> None:
-        self._is_closed, self._member, self._handshake = True, None, None
+        self._begin_close()
+        self._member, self._handshake = None, None
         self._events.clear()
         self.channel._disconnect()
 
@@ -144,6 +150,8 @@ class Reconnector:
                     continue
                 wait = self.channel._create_idle_wait(0)
             elif not isinstance(wait, Wait):
+                if type(wait) is not Message:
+                    self._members.apply_event(wait)
                 return wait
             elif self._member is not None and (refill_timeout := self.channel._session.take_refill_timeout()):
                 refill_deadline = get_deadline(refill_timeout)
@@ -176,12 +184,8 @@ class Reconnector:
         self, target: Target, is_join: bool, timeout: float | None, on_change: Callable[[], None] = lambda: None
     ) -> Operation:
         frame, deadline = _codec.encode_change(target, is_join), get_deadline(timeout)
-        memberships, call, is_recorded = self._memberships, self._calls.current, False
-
-        def record_change() -> None:
-            nonlocal is_recorded
-            is_recorded = True
-            self._record_change(target, is_join, on_change)
+        memberships, call = self._memberships, self._calls.current
+        record_change = partial(self._record_change, target, is_join, on_change)
 
         # Changes keep their order without a connection too, because the next one starts from their result.
         yield from self.channel._wait_for_earlier_requests(deadline)
@@ -195,8 +199,6 @@ class Reconnector:
                 channel.has_unsent_change = True
                 # This call succeeds, so it reports nothing.
                 channel._is_end_reported = was_end_reported
-                if is_recorded:
-                    return
                 # If another thread has reconnected during the wait, the new connection needs the request.
                 if self.channel is channel:
                     break
@@ -210,6 +212,12 @@ class Reconnector:
             raise ValueError("receive_own_messages is False, but an election needs True")
         group = name + GROUP_SUFFIX
         return self.change_membership(group, True, timeout, lambda: self._elections.add_election(name, lease))
+
+    def _get_received_cursor(self) -> Cursor | None:
+        return None if self._member is None else self.channel._session.get_last_cursor()
+
+    def _begin_close(self) -> None:
+        self._final_cursor, self._is_closed = self.get_last_cursor(), True
 
     def _poll_event(self) -> ReconnectingEvent | Wait | None:
         """Returns `None` if the state has changed."""
@@ -263,9 +271,7 @@ class Reconnector:
         return send_ids[0]
 
     def _record_send(self, frame: bytes, send_ids: list[int]) -> None:
-        channel = self.channel
-        request_index = channel._session.request_count - (not channel._unwritten)
-        send_ids.append(self._sends.record_send(frame, request_index, channel._last_send_bytes, channel._session))
+        send_ids.append(self._sends.record_send(frame, self.channel._session))
 
     def _record_change(self, target: Target, is_join: bool, on_change: Callable[[], None]) -> None:
         if is_join and self._member is not None and not self._memberships.is_joined(target):

@@ -15,6 +15,7 @@ class RejoiningChannel(Channel):
 
     def __init__(self, calls: Calls, memberships: Memberships, sends: SendLog, resumption: Resumption | None) -> None:
         super().__init__(calls)
+        self._session.tracks_views = False
         self._memberships, self._sends, self._resumption = memberships, sends, resumption
         self.has_unsent_change = False
         """Whether this connection has ended before it accepted a join or leave, which no flush can then confirm."""

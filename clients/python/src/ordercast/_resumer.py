@@ -3,16 +3,18 @@
 import math
 from collections import deque
 from collections.abc import Callable, Generator
+from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import Final, NamedTuple
 
 from . import _codec
 from ._calls import Calls
-from ._channel import Operation, SocketPath, Wait, get_deadline
+from ._channel import Operation, SocketPath, Wait, create_flush_timeout_error, get_deadline
 from ._errors import (
     ClosingError,
     ConnectionEndedError,
+    OrdercastError,
     OutcomeUnknownError,
     ReceiveBufferFullError,
     RefusedError,
@@ -75,10 +77,10 @@ class Resumer(Reconnector):
         self._read_ahead: deque[_Entry] = deque()
         # The sends that were last given up, and whether no call has reported them.
         self._unknown_sends, self._has_unreported_outcome = range(0), False
+        # Whether a denial has left its connection, and no call has reported it.
         self._has_unreported_denial = False
-
-    def get_last_cursor(self) -> Cursor | None:
-        return self._read_ahead[0].cursor if self._read_ahead else self._get_stream_cursor()
+        # It increases with each denial of an ended connection, and by 1 with an outcome that has further ones.
+        self._former_denial_count = 0
 
     def subscribe(self, targets: list[Target], start: Start, timeout: float | None) -> Operation:
         self._resumption.reserve_joins(list(map(check_application_group, targets)), self._memberships)
@@ -106,33 +108,33 @@ class Resumer(Reconnector):
         self._calls.dequeue_request(self._calls.current)
 
     def flush_requests(self, timeout: float | None) -> Operation:
-        deadline, unknown_sends = get_deadline(timeout), self._unknown_sends
-
-        def is_idle() -> bool:
-            has_work = not self._sends.is_empty() or self._memberships.groups or self._is_awaiting_cursor()
-            return not has_work and len(self._calls.request_queue) <= 1
-
+        deadline, timeout_error = get_deadline(timeout), create_flush_timeout_error(timeout)
+        # Another call can report a denial or an unknown outcome during the wait, and this one must still learn of it.
+        unknown_sends = self._unknown_sends
+        known_denial_count = self._count_taken_denials() - self._has_unreported_denial
         while True:
             self._require_open()
+            yield from self.channel._enqueue_flush(deadline, timeout_error)
             try:
-                yield from self._restore_connection(deadline, is_idle)
-                if not self._needs_restoration():
-                    yield from self.channel._flush(_get_remaining_time(deadline))
+                if (yield from self._write_all_requests(deadline)):
+                    with suppress(SendDeniedError):
+                        yield from self.channel._flush(_get_remaining_time(deadline))
                 break
             except (ClosingError, ConnectionEndedError):
                 continue
             except RefusedError:
-                raise TimeoutError(f"the requests were not ordered within timeout={timeout} s") from None
+                raise timeout_error from None
         self._calls.dequeue_request(self._calls.current)
-        # Another call can have reported them during the wait.
+        self._has_unreported_denial |= self._count_taken_denials() > known_denial_count
         if self._unknown_sends is not unknown_sends:
             raise OutcomeUnknownError(self._unknown_sends)
         self._check_denials()
 
     def confirm_last_sends(self, timeout: float | None) -> Operation:
-        deadline, was_closed, self._is_closed = get_deadline(timeout), self._is_closed, True
-        if was_closed:
+        deadline = get_deadline(timeout)
+        if self._is_closed:
             return
+        self._begin_close()
         # A later connection only has to send.
         self._memberships.groups.clear()
         self._resumption.forget_targets()
@@ -165,6 +167,36 @@ class Resumer(Reconnector):
         super().close_connection()
         self._read_ahead.clear()
 
+    def _get_received_cursor(self) -> Cursor | None:
+        return self._read_ahead[0].cursor if self._read_ahead else self._get_stream_cursor()
+
+    def _write_all_requests(self, deadline: float) -> Generator[Wait, None, bool]:
+        """Waits until the current connection has every byte of the unconfirmed requests, so that its flush covers them.
+
+        Returns False if there are none and no request is possible. Raises `RefusedError` at `deadline`.
+        """
+
+        def is_idle() -> bool:
+            return self._sends.is_empty() and not self._memberships.groups and not self._is_awaiting_cursor()
+
+        while True:
+            yield from self._restore_connection(deadline, is_idle)
+            if self._needs_restoration():
+                return False
+            channel = self.channel
+            frame = channel.write_pending_requests()
+            if channel._is_write_closed:
+                continue
+            if frame is None and not channel._unwritten:
+                return True
+            if not channel._poll_socket():
+                channel._require_buffer_space()
+                if monotonic() >= deadline:
+                    raise RefusedError(Refusal.SEND_WINDOW_FULL)
+                needs_write = frame is not None and channel._session.get_refusal(frame) is None
+                self._calls.set_refusal(Refusal.SEND_WINDOW_FULL)
+                yield channel._create_wait(deadline, needs_write)
+
     def _create_close_error(self, timeout: float | None) -> TimeoutError:
         return TimeoutError(f"the accepted sends were not confirmed within timeout={timeout} s, and can be lost")
 
@@ -179,7 +211,7 @@ class Resumer(Reconnector):
             try:
                 yield from self.channel._write_request(frame, deadline, partial(self._record_send, frame, send_ids))
             except (ClosingError, ConnectionEndedError):
-                # A partly written message is resent.
+                # The daemon discards an incomplete frame, so the send starts again.
                 self._calls.current.recovery = None
         return send_ids[0]
 
@@ -202,7 +234,16 @@ class Resumer(Reconnector):
 
     def _get_stream_cursor(self) -> Cursor | None:
         start = self._resumption.start
-        return super().get_last_cursor() or (start if isinstance(start, Cursor) else None)
+        return super()._get_received_cursor() or (start if isinstance(start, Cursor) else None)
+
+    def _count_taken_denials(self) -> int:
+        """Counts the denials that have left all connections, to a caller or into `_has_unreported_denial`."""
+        return self._former_denial_count + (0 if self._member is None else self.channel._session.reported_denial_count)
+
+    def _record_loss(self, cause: OrdercastError) -> None:
+        denial_count = self._count_taken_denials()
+        super()._record_loss(cause)
+        self._former_denial_count = denial_count
 
     def _check_denials(self) -> None:
         if self._has_unreported_denial:
@@ -214,6 +255,7 @@ class Resumer(Reconnector):
         if outcome is not None and self._member is not None and self._sends.predecessor_frame is not None:
             unknown_sends, has_denial = self._sends.preview_outcome(outcome)
             self._has_unreported_denial |= has_denial
+            self._former_denial_count += has_denial
             if unknown_sends is not None:
                 self._unknown_sends, self._has_unreported_outcome = unknown_sends, True
             self._sends.handle_outcome(outcome)

@@ -28,11 +28,11 @@ class SendLog:
     def is_empty(self) -> bool:
         return not self._submitted and not self.unsent_frames
 
-    def record_send(self, frame: bytes, request_index: int, end_bytes: int, session: Session) -> int:
-        """Returns the send's id. Nothing may wait to be resent."""
+    def record_send(self, frame: bytes, session: Session) -> int:
+        """Returns the id of the send that `session` has just completely written. Nothing may wait to be resent."""
         if self._submitted and self._submitted[0][2] <= session.confirmed_bytes:
             self.discard_confirmed_sends(session)
-        entry = (frame if self._keeps_frames else b"", request_index, end_bytes)
+        entry = (frame if self._keeps_frames else b"", session.request_count - 1, session.sent_bytes)
         # No signal handler can run between these two statements.
         self.next_send_id += 1
         self._submitted.append(entry)
@@ -54,9 +54,7 @@ class SendLog:
         """Returns the ids of the sends with an unknown outcome, which is none with `keeps_frames`. It is idempotent."""
         self.discard_confirmed_sends(session)
         if not self._keeps_frames:
-            # The daemon discards an incomplete last frame, and its send raises an error.
-            first_id = self.next_send_id - len(self._submitted)
-            return range(first_id, first_id + sum(end_bytes <= session.sent_bytes for *_, end_bytes in self._submitted))
+            return range(self.next_send_id - len(self._submitted), self.next_send_id)
         if self._submitted and self.predecessor_frame is None and session.member is not None:
             self._reported_denial_count = session.reported_denial_count
             self.predecessor_frame = _codec.encode_predecessor(session.generation, session.member.connection_id)

@@ -9,6 +9,7 @@ from . import _codec
 from ._codec import HEADER, LENGTH_BYTES
 from ._errors import DisconnectedError, LeaseDenial, OrdercastError, ProtocolError, RejectedError, SendDeniedError
 from ._events import Cursor, Event, Member, Message, NoticeReason, Progress, Refusal, RejectReason, TailMarker, View
+from ._members import MemberTable
 
 _WELCOME_FIELDS: Final = struct.Struct("<QIII")
 _GRANT_FIELDS: Final = struct.Struct("<IQ")
@@ -41,6 +42,9 @@ class Session:
 
     def __init__(self) -> None:
         self.member: Member | None = None
+        self.members = MemberTable()
+        self.tracks_views = True
+        """False if a taken event need not reach the application at once, so that the owner has its own table."""
         self.generation = 0
         self.capabilities = 0
         self.last_position: int | None = None
@@ -75,7 +79,6 @@ class Session:
         self._is_refill_due = False
         self._incomplete_frame = b""
         self._fragments = bytearray()
-        self._groups: dict[str, dict[int, Member]] = {}
         # For each input with events: the number of events decoded up to its end, and its size.
         self._batches: deque[tuple[int, int]] = deque()
         self._decoded_count = 0
@@ -168,10 +171,6 @@ class Session:
             self.reported_denial_count = max(self.reported_denial_count, self.denied_send_count)
             raise SendDeniedError
 
-    def get_members(self, group: str) -> list[Member] | None:
-        members = self._groups.get(group)
-        return None if members is None else sorted(members.values())
-
     def get_refusal(self, frame: bytes) -> Refusal | None:
         """Returns why the request in `frame` must not be written now."""
         if self._is_daemon_full and frame[LENGTH_BYTES] == _codec.SEND:
@@ -260,6 +259,7 @@ class Session:
             if offset < len(body):
                 self.capabilities, self.generation = _GRANT_FIELDS.unpack_from(body, offset)
             self.member = Member(connection_id, name)
+            self.members.start_connection(self.member)
         elif frame_type == _codec.REJECT:
             self.end_error = RejectedError(RejectReason(body[0]), body[1:].decode())
         else:
@@ -279,21 +279,8 @@ class Session:
 
     def _apply_event(self, event: Event) -> None:
         """`Subscribed` is no cursor, because it can precede the report of a gap."""
-        if type(event) is View:
-            self._apply_view(event)
+        if type(event) is View and self.tracks_views:
+            self.members.apply_event(event)
         self.has_tail_marker |= type(event) is TailMarker
         if isinstance(event, Message | View | Progress) and not self.has_tail_marker:
             self.last_position = event.cursor.position
-
-    def _apply_view(self, view: View) -> None:
-        if view.snapshot:
-            self._groups[view.group] = {member.connection_id: member for member in view.snapshot}
-            return
-        members = self._groups.get(view.group, {})
-        for member in view.changed:
-            if not view.cause.is_removal:
-                members[member.connection_id] = member
-            elif self.member is not None and member.connection_id == self.member.connection_id:
-                self._groups.pop(view.group, None)
-            else:
-                members.pop(member.connection_id, None)

@@ -36,7 +36,9 @@ pub struct Connection {
     is_poller_exported: bool,
     /// Whether it has the raw descriptors.
     has_raw_descriptors: AtomicBool,
-    views: Option<Box<Views>>,
+    pub(crate) views: Option<Box<Views>>,
+    /// False in a reconnecting connection, which can take an event before the application receives it.
+    pub(crate) updates_views: bool,
     identity: Member,
     grant: Grant,
     last_cursor: Option<Cursor>,
@@ -80,6 +82,7 @@ let connection = Connection::connect(socket_path)?;
             is_poller_exported: false,
             has_raw_descriptors: AtomicBool::new(false),
             views: tracks_views.then(Box::default),
+            updates_views: true,
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
             grant,
             last_cursor: None,

@@ -123,7 +123,8 @@ assert_eq!(names, [connection.get_name()]);
 
     #[inline]
     pub(crate) fn take_event(&mut self) -> Result<EventRef<'_>> {
-        let event = self.channel.take_event(self.views.as_deref_mut(), self.identity.connection_id)?;
+        let views = self.views.as_deref_mut().filter(|_| self.updates_views);
+        let event = self.channel.take_event(views, self.identity.connection_id)?;
         let position = match event {
             EventRef::Message(message) | EventRef::Subscription(SubscriptionEvent::Replayed(message)) => {
                 message.position

@@ -37,7 +37,7 @@ impl ReconnectingConnection {
             }
             match self.run_request(|connection, sends| connection.poll_last_confirmation(sends.get_awaited_bytes())) {
                 Err(Error::Refused(refusal)) => refusal == Refusal::Reconnecting && self.sends.is_empty(),
-                result => result?,
+                result => self.read_ahead.collect_denials(result)?,
             }
         } else {
             let awaited_bytes = self.sends.get_awaited_bytes();

@@ -32,6 +32,7 @@ use rustix::io::Errno;
 use crate::fork::ProcessToken;
 use crate::poller::convert_duration;
 use crate::send_log::SendLog;
+use crate::views::Views;
 use crate::{
     ConnectOptions, Connection, Cursor, Error, Event, EventRef, Member, NoticeReason, RejectReason, Result, Start,
     Target, example,
@@ -97,6 +98,10 @@ pub struct ReconnectingConnection {
     has_reported_end: bool,
     /// That of the latest connection.
     generation: u64,
+    /// The members as of the last received event. While there is a connection, that holds them, for its `get_members`.
+    views: Option<Box<Views>>,
+    /// The connection id in the last received `Connected`.
+    received_connection_id: u64,
     sends: SendLog,
     resumption: Option<Resumption>,
     read_ahead: ReadAhead,
@@ -109,6 +114,8 @@ impl ReconnectingConnection {
         Ok(Self {
             owner: ProcessToken::new()?,
             generation: 0,
+            views: options.tracks_views.then(Box::default),
+            received_connection_id: 0,
             sends: SendLog::new(options.resumes),
             resumption: options.resumes.then(Resumption::new),
             read_ahead: ReadAhead::default(),
@@ -124,9 +131,14 @@ impl ReconnectingConnection {
         })
     }
 
-    /// Returns the current connection, for its name, its id and the members of its groups.
+    /// Returns the current connection, for its name and its id.
     pub fn get_connection(&self) -> Option<&Connection> {
         self.connection.as_ref()
+    }
+
+    /// Like [`Connection::get_members`]. Returns `None` from a received `ConnectionLost` until the next own join view.
+    pub fn get_members(&self, group: &str) -> Option<impl ExactSizeIterator<Item = &Member> + use<'_>> {
+        self.connection.as_ref().map_or(&self.views, |connection| &connection.views).as_ref()?.get_members(group)
     }
 
     /// Like [`Connection::get_cursor`], for the events of the connection of the last received `Connected`.
@@ -170,9 +182,21 @@ impl ReconnectingConnection {
     /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         self.owner.require_owner()?;
-        match self.read_ahead.take_event()? {
-            None => self.poll_event(),
-            event => Ok(event),
+        let event = match self.read_ahead.take_event()? {
+            None => self.poll_event()?,
+            event => event,
+        };
+        Ok(event.inspect(|event| self.update_views(event)))
+    }
+
+    fn update_views(&mut self, received_event: &ReconnectingEvent) {
+        let views = self.connection.as_mut().map_or(&mut self.views, |connection| &mut connection.views);
+        let Some(views) = views.as_deref_mut() else { return };
+        match received_event {
+            ReconnectingEvent::Received(Event::View(view)) => views.apply_owned_view(view, self.received_connection_id),
+            ReconnectingEvent::Connected { member } => self.received_connection_id = member.connection_id,
+            ReconnectingEvent::ConnectionLost { .. } => *views = Views::default(),
+            _ => {}
         }
     }
 
@@ -283,6 +307,7 @@ impl ReconnectingConnection {
             self.memberships.handle_overflow();
         }
         let Some(mut connection) = self.connection.take() else { return Ok(()) };
+        self.views = connection.views.take();
         self.sends.discard_confirmed_sends(&connection);
         // The daemon counts a denial before it confirms the send, so this covers every discarded send.
         let result = connection.check_denials();
@@ -312,6 +337,7 @@ impl ReconnectingConnection {
                     self.connector.discard_connection(connection);
                     return Err(error);
                 }
+                (connection.views, connection.updates_views) = (self.views.take(), false);
                 self.generation = connection.get_cursor(0).generation;
                 // It must hold the rest of one connection's events, and the start of the next one's replay.
                 self.read_ahead.max_event_bytes = Some(2 * connection.get_receive_limit_bytes());

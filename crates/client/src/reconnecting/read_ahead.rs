@@ -50,6 +50,13 @@ impl ReadAhead {
         }
     }
 
+    /// Defers the denials with which a confirmed flush of the current connection fails, so that one error has them all.
+    pub fn collect_denials(&mut self, flush_result: Result<bool>) -> Result<bool> {
+        let Err(Error::SendsDenied { count }) = flush_result else { return flush_result };
+        self.denial_count += count;
+        Ok(true)
+    }
+
     /// A program that never receives keeps only a few events, however often it reconnects.
     fn push_event(&mut self, event: ReconnectingEvent, cursor: Option<Cursor>, generation: u64) {
         use ReconnectingEvent::{ConnectFailed, Connected, ConnectionLost};

@@ -277,7 +277,7 @@ while connection.get_fencing_token("dispatch").is_none() {
             {
                 true
             }
-            result => result?,
+            result => self.read_ahead.collect_denials(result)?,
         };
         if is_flushed {
             self.read_ahead.check_denials()?;

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The requests of a client: their order, flow control, confirmation, and the wait of {@code close}.
@@ -173,10 +174,10 @@ final class Channel {
   }
 
   /** See {@link Session#takeEvent}. */
-  Event takeEvent() throws SendDeniedException {
+  Event takeEvent(Consumer<Event> observer) throws SendDeniedException {
     OrdercastException endError = session.endError;
     try {
-      return session.takeEvent();
+      return session.takeEvent(observer);
     } finally {
       if (session.endError != endError) {
         transport.endConnection(session.endError);

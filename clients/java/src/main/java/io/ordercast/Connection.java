@@ -28,6 +28,7 @@ public final class Connection implements AutoCloseable {
   private final Monitor monitor;
   private final Channel channel;
   private final Member member;
+  private final MemberTable members = new MemberTable();
   private boolean isClosed;
 
   /** The joins and subscriptions that are accepted or still wait. */
@@ -37,6 +38,7 @@ public final class Connection implements AutoCloseable {
     this.monitor = monitor;
     this.channel = channel;
     member = channel.session.member;
+    members.startConnection(member);
     channel.openConnection(new Memberships());
   }
 
@@ -197,7 +199,7 @@ public final class Connection implements AutoCloseable {
    * non-member gets none.
    */
   public Optional<List<Member>> getMembers(String group) {
-    return monitor.readState(() -> channel.session.getMembers(group));
+    return monitor.readState(() -> members.getMembers(group));
   }
 
   /** Calls {@link #close(Duration)} with {@link #DEFAULT_CLOSE_TIMEOUT}. */
@@ -281,7 +283,7 @@ public final class Connection implements AutoCloseable {
   /** Returns null after {@code deadline}. */
   private Event awaitEvent(double deadline) throws OrdercastException, InterruptedException {
     while (!isClosed) {
-      Event event = channel.takeEvent();
+      Event event = channel.takeEvent(members::applyEvent);
       if (event != null) {
         return event;
       }

@@ -105,7 +105,11 @@ final class Elections {
       election.handleView(view, ownId, clock.readTime());
       updateDeadline(election);
     }
-    return view.group().endsWith(GROUP_SUFFIX);
+    return isElectionView(view);
+  }
+
+  static boolean isElectionView(Event event) {
+    return event instanceof Event.View view && view.group().endsWith(GROUP_SUFFIX);
   }
 
   /** Returns whether {@code message} belongs to an election, and so not to the application. */

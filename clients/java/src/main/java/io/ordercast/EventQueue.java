@@ -2,6 +2,7 @@ package io.ordercast;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 
 /**
  * The events that precede those of the current connection: the library's own, and those that a
@@ -46,7 +47,9 @@ final class EventQueue {
     totalBytes += measureEvent(entries.getLast());
   }
 
-  ReconnectingEvent removeEvent() {
+  /** The event stays queued if {@code observer} throws. */
+  ReconnectingEvent removeEvent(Consumer<ReconnectingEvent> observer) {
+    observer.accept(entries.getFirst().event);
     totalBytes -= measureEvent(entries.getFirst());
     return entries.removeFirst().event;
   }

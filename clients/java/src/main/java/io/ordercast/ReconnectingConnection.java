@@ -149,7 +149,10 @@ public final class ReconnectingConnection implements AutoCloseable {
     changeMembership(prefix, false, Clock.NO_TIMEOUT);
   }
 
-  /** See {@link Connection#getLastCursor}. With {@code resume}, it outlasts each connection. */
+  /**
+   * See {@link Connection#getLastCursor}. With {@code resume}, it outlasts each connection. {@code
+   * close} does not change it.
+   */
   public Optional<Cursor> getLastCursor() {
     return Optional.ofNullable(monitor.readState(reconnector::getLastCursor));
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The state of a reconnecting connection. A receive moves it between its states, and if it resumes,
@@ -21,6 +22,7 @@ final class Reconnector {
   private final byte[] hello;
   private final Monitor monitor;
   private final Memberships memberships = new Memberships();
+  private final MemberTable members = new MemberTable();
 
   private final EventQueue events = new EventQueue();
   private final Elections elections = new Elections(this::queueEvent);
@@ -29,6 +31,9 @@ final class Reconnector {
 
   /** Null without the option. */
   private final Resumption resumption;
+
+  /** The application's cursor at the start of close, which discards events and can reconnect. */
+  private Cursor finalCursor;
 
   private Member member;
   private boolean isConnecting;
@@ -54,11 +59,14 @@ final class Reconnector {
   }
 
   Optional<List<Member>> getMembers(String group) {
-    return getMember().flatMap(present -> channel.session.getMembers(group));
+    return members.getMembers(group);
   }
 
   /** Returns null without one. */
   Cursor getLastCursor() {
+    if (isClosed) {
+      return finalCursor;
+    }
     return events.isEmpty() ? getStreamCursor() : events.getEarlierCursor();
   }
 
@@ -126,6 +134,7 @@ final class Reconnector {
     if (isClosed) {
       return;
     }
+    finalCursor = getLastCursor();
     isClosed = true;
     monitor.signalChange();
     try {
@@ -203,7 +212,7 @@ final class Reconnector {
     Cursor earlierCursor = getStreamCursor();
     long reportedDenialCount = session.reportedDenialCount;
     try {
-      Event event = takeChannelEvent();
+      Event event = takeChannelEvent(unreceived -> {});
       if (event == null && session.endError == null) {
         return false;
       } else if (event == null) {
@@ -231,7 +240,7 @@ final class Reconnector {
         channel.session.throwUnreportedDenials();
       }
       if (!events.isEmpty()) {
-        return events.removeEvent();
+        return events.removeEvent(members::applyEvent);
       }
       if (resumption != null && resumption.takeUnreportedOutcome()) {
         return new ReconnectingEvent.OutcomeUnknown(resumption.unknownSends);
@@ -242,7 +251,7 @@ final class Reconnector {
         }
         continue;
       }
-      Event event = takeChannelEvent();
+      Event event = takeChannelEvent(this::updateMembers);
       if (event != null) {
         if (!consumeEvent(event)) {
           return event;
@@ -257,9 +266,15 @@ final class Reconnector {
     }
   }
 
-  private Event takeChannelEvent() throws SendDeniedException {
+  private void updateMembers(Event event) {
+    if (!Elections.isElectionView(event)) {
+      members.applyEvent(event);
+    }
+  }
+
+  private Event takeChannelEvent(Consumer<Event> observer) throws SendDeniedException {
     try {
-      return channel.takeEvent();
+      return channel.takeEvent(observer);
     } catch (SendDeniedException denial) {
       denial.getGroup().ifPresent(elections::handleDenial);
       throw denial;

@@ -3,12 +3,8 @@ package io.ordercast;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The protocol state of one connection. It does no I/O and reads no clock.
@@ -72,8 +68,6 @@ final class Session {
   /** Each has one or more complete event frames. */
   private final Queue<ByteBuffer> batches = new ArrayDeque<>();
 
-  private final Map<String, Map<Long, Member>> groups = new HashMap<>();
-
   boolean isReceiveBufferFull() {
     return bufferedBytes >= receiveLimitBytes;
   }
@@ -109,32 +103,38 @@ final class Session {
     input.position(offset);
   }
 
-  /** Returns the next buffered event or null. An invalid frame sets the end error. */
-  Event takeEvent() throws SendDeniedException {
+  /**
+   * Returns the next buffered event or null. An invalid frame sets the end error. After an {@link
+   * Error}, also one of {@code observer}, that event is still the next.
+   */
+  Event takeEvent(Consumer<Event> observer) throws SendDeniedException {
     ByteBuffer batch = batches.peek();
     if (batch == null) {
       return null;
     }
-    int length = batch.getInt();
-    int end = batch.position() + length;
-    bufferedBytes -= Frames.LENGTH_BYTES + length;
-    if (end == batch.capacity()) {
-      batches.remove();
-    }
+    int start = batch.position();
+    int end = start + Frames.LENGTH_BYTES + batch.getInt();
+    int nextStart = start;
     try {
       Event event = decoder.decodeEvent(batch.limit(end));
-      applyEvent(event);
+      observer.accept(event);
+      advanceCursor(event);
+      nextStart = end;
       return event;
     } catch (SendDeniedException denial) {
       takenDenialCount++;
       reportedDenialCount = Math.max(reportedDenialCount, earlierDenialCount + takenDenialCount);
+      nextStart = end;
       throw denial;
     } catch (RuntimeException error) {
       discardEvents();
       endError = new InvalidFrameException(error);
       return null;
     } finally {
-      batch.clear().position(end);
+      bufferedBytes -= nextStart - start;
+      if (!batch.clear().position(nextStart).hasRemaining()) {
+        batches.remove();
+      }
     }
   }
 
@@ -174,10 +174,6 @@ final class Session {
     if (error != null) {
       throw error;
     }
-  }
-
-  Optional<List<Member>> getMembers(String group) {
-    return Optional.ofNullable(groups.get(group)).map(members -> List.copyOf(members.values()));
   }
 
   /** Returns why the request in {@code frame} must not be written now, or null. */
@@ -284,13 +280,12 @@ final class Session {
   }
 
   /** {@link Event.Subscribed} is no cursor, because it can precede the report of a gap. */
-  private void applyEvent(Event event) {
+  private void advanceCursor(Event event) {
     Cursor cursor = lastCursor;
     if (event instanceof Event.Message message) {
       cursor = message.cursor();
     } else if (event instanceof Event.View view) {
       cursor = view.cursor();
-      applyView(view);
     } else if (event instanceof Event.Progress progress) {
       cursor = progress.cursor();
     } else if (event instanceof Event.TailMarker) {
@@ -298,21 +293,6 @@ final class Session {
     }
     if (!hasTailMarker) {
       lastCursor = cursor;
-    }
-  }
-
-  private void applyView(Event.View view) {
-    Map<Long, Member> members =
-        groups.computeIfAbsent(view.group(), group -> new TreeMap<>(Long::compareUnsigned));
-    for (Member changed : view.snapshot().isEmpty() ? view.changed() : view.snapshot()) {
-      if (view.cause().isRemoval()) {
-        members.remove(changed.connectionId());
-      } else {
-        members.put(changed.connectionId(), changed);
-      }
-    }
-    if (!members.containsKey(member.connectionId())) {
-      groups.remove(view.group());
     }
   }
 }

@@ -18,7 +18,9 @@ class SessionTest {
   /** Returns the cursor and the payload of each message, or the class of another event. */
   private static List<String> takeEvents(Session session) throws SendDeniedException {
     List<String> events = new ArrayList<>();
-    for (Event event = session.takeEvent(); event != null; event = session.takeEvent()) {
+    for (Event event = session.takeEvent(taken -> {});
+        event != null;
+        event = session.takeEvent(taken -> {})) {
       events.add(
           event instanceof Event.Message message
               ? message.cursor() + " " + new String(message.payload(), StandardCharsets.UTF_8)

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -103,6 +104,17 @@ public final class ConformanceDriver {
         Integer.parseInt(prefix.get("shard_count").get(0)));
   }
 
+  private void flushBehindSend(String group, Duration timeout)
+      throws OrdercastException, InterruptedException {
+    Thread sender = new Thread(new FutureTask<>(() -> reconnecting.send(group, new byte[0])));
+    sender.setDaemon(true);
+    sender.start();
+    while (sender.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    reconnecting.flush(timeout);
+  }
+
   private Object runCommand() throws OrdercastException, InterruptedException, TimeoutException {
     String command = getText("command");
     Duration timeout = getDuration("timeout");
@@ -139,6 +151,9 @@ public final class ConformanceDriver {
         for (int count = getInteger("count"); count > 0; ) {
           count -= receiveEvent(timeout).orElseThrow() instanceof Event.Message ? 1 : 0;
         }
+        return null;
+      case "flush_behind_send":
+        flushBehindSend(getText("group"), timeout);
         return null;
       case "time_exchange":
         return timeExchange(timeout);
