@@ -211,6 +211,9 @@ fn describe_event(event: &Event) -> String {
         Event::ClockSkew { behind, ahead, wait_s } => {
             format!("elections wait for up to {wait_s} s, because the wall clock of {behind} is behind that of {ahead}")
         }
+        Event::HistoryAbandonment { message_count, .. } => {
+            format!("no daemon has copied {message_count} messages of this daemon's history")
+        }
         Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

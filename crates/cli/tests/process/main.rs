@@ -25,6 +25,7 @@ mod send_arguments;
 mod send_waits;
 mod service_faults;
 mod snapshots;
+mod stalled_clients;
 mod standard_error;
 mod stop_failures;
 mod stops;

@@ -421,4 +421,10 @@ pub enum Event {
         ahead: String,
         wait_s: u64,
     },
+    /// This daemon exits with messages of one shard of the history that no other daemon has copied.
+    HistoryAbandonment {
+        first_position: u64,
+        last_position: u64,
+        message_count: u64,
+    },
 }

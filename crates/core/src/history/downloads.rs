@@ -17,7 +17,7 @@ use crate::transport::context::Context;
 /// Further offers are ignored, and their senders repeat them.
 const MAX_DOWNLOAD_COUNT: usize = 16;
 /// The rate while some daemon's exit waits for a copy, and otherwise.
-const URGENT_BYTES_PER_SECOND: u64 = 32 << 20;
+const URGENT_BYTES_PER_SECOND: u64 = 128 << 20;
 const BACKGROUND_BYTES_PER_SECOND: u64 = 2 << 20;
 
 #[derive(Default)]

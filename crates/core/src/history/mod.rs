@@ -98,7 +98,9 @@ impl History {
     }
 
     fn build_inventory(&self, context: &Context, environment: &Environment, store: &HistoryStore) -> Box<Inventory> {
-        let accepts_offers = !environment.is_stopping && !context.config.tuning.is_leaf_only && store.is_enabled();
+        // A `leaf_only` daemon is a replica only if no other one can be, so no other one could take the copy.
+        let is_excluded = context.config.tuning.is_leaf_only && environment.sequencer.is_none();
+        let accepts_offers = !environment.is_stopping && !is_excluded && store.is_enabled();
         Box::new(Inventory {
             spans: store.list_spans(),
             expired_position: store.expired_position,

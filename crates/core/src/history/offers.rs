@@ -2,7 +2,10 @@
 //!
 //! A message outside the log is in the shards of `commit_copies` holders, so one copy of each shard suffices, and only an
 //! exit moves it. The log's shard needs `commit_copies` copies, so a ring member also fills new members in the background.
+//! A running daemon that has a segment is its *owner*. See `journal/history-handover.md`.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::Environment;
@@ -14,6 +17,7 @@ use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::compute_digest;
 use crate::format::messages::history::{HistoryMessage, Inventory, Offer, Shard, Span};
+use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
@@ -21,6 +25,7 @@ use crate::transport::context::Context;
 const MAX_URGENT_COUNT: usize = 12;
 /// The segments that one poll examines.
 const MAX_EXAMINED_COUNT: usize = 32;
+const ALL_POSITIONS: Span = Span { after: 0, through: u64::MAX };
 
 struct OpenOffer {
     target: SocketAddr,
@@ -28,15 +33,35 @@ struct OpenOffer {
     span: Span,
     repeat_at: Time,
     heard_at: Time,
+    is_unowned: bool,
+}
+
+/// Those with the fewest owners come first, and then the latest, which are the most likely to be read.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct QueuedSegment {
+    owner_count: usize,
+    through: Reverse<u64>,
+    after: u64,
+    shard: Shard,
+}
+
+impl QueuedSegment {
+    fn get_span(&self) -> Span {
+        Span { after: self.after, through: self.through.0 }
+    }
 }
 
 /// One pass over the store.
 struct Pass {
     is_urgent: bool,
     directory: Directory,
-    /// The segments to examine, the latest last, because that is the most likely to be read. `None` during the survey.
-    segments: Option<Vec<(Shard, Span)>>,
+    has_survey_ended: bool,
+    /// Each segment of the store is in at most one of these three.
+    segments: BTreeSet<QueuedSegment>,
     offers: Vec<OpenOffer>,
+    /// Those without an owner for which no target remains.
+    refused_segments: Vec<(Shard, Span)>,
+    started_at: Time,
     /// When a copy was last completed, or the store was last read. A small window can need seconds for one segment.
     progress_at: Time,
     /// The counter `history_sent_bytes` at that time.
@@ -66,10 +91,13 @@ fn can_keep(inventory: &Inventory, segment: &Segment) -> bool {
         || (inventory.free_bytes.is_some() && inventory.expired_position <= segment.span.after)
 }
 
-/// Whether the daemon of `inventory` has the shard of another of the `holders` in `span`, so that its crash would cost two copies.
-fn has_related_shard(inventory: &Inventory, holders: &DaemonSet, span: Span) -> bool {
-    let is_related = |shard| matches!(shard, Shard::Holder(slot) if holders.contains(slot));
-    inventory.spans.iter().any(|&(shard, stored)| is_related(shard) && stored.overlaps(span))
+/// Counts the shards of the `holders` that the daemon of `inventory` has in `span`. Its crash would also cost those copies.
+fn count_related_shards(inventory: &Inventory, holders: &DaemonSet, span: Span) -> u32 {
+    let slots = inventory.spans.iter().filter_map(|&(shard, stored)| match shard {
+        Shard::Holder(slot) if holders.contains(slot) && stored.overlaps(span) => Some(slot),
+        _ => None,
+    });
+    DaemonSet::from_iter(slots).count_slots()
 }
 
 fn find_segment(store: &HistoryStore, shard: Shard, span: Span) -> Option<&Segment> {
@@ -77,6 +105,24 @@ fn find_segment(store: &HistoryStore, shard: Shard, span: Span) -> Option<&Segme
 }
 
 impl Pass {
+    /// Iterates over the daemons that have answered, and that do not stop.
+    fn iterate_running(&self) -> impl Iterator<Item = (&SocketAddr, &Source)> {
+        self.directory.sources.iter().filter(|(_, source)| source.inventory.free_bytes.is_some())
+    }
+
+    fn queue_segment(&mut self, shard: Shard, Span { after, through }: Span) {
+        let is_owner = |(_, source): &(_, &Source)| has_span(&source.inventory, shard, Span { after, through });
+        let owner_count = self.iterate_running().filter(is_owner).count();
+        self.segments.insert(QueuedSegment { owner_count, through: Reverse(through), after, shard });
+    }
+
+    /// Iterates over the remaining segments that no running daemon has.
+    fn iterate_unowned(&self) -> impl Iterator<Item = (Shard, Span)> {
+        let queued = self.segments.iter().take_while(|segment| segment.owner_count == 0);
+        let offered = self.offers.iter().filter(|offer| offer.is_unowned).map(|offer| (offer.shard, offer.span));
+        queued.map(|segment| (segment.shard, segment.get_span())).chain(offered)
+    }
+
     /// Returns the daemon that is to copy `segment` next, if that needs a further copy.
     fn select_target(
         &self,
@@ -86,41 +132,45 @@ impl Pass {
         segment: &Segment,
     ) -> Option<SocketAddr> {
         let own_address = context.config.address;
-        let running = self.directory.sources.iter().filter(|(_, source)| source.inventory.free_bytes.is_some());
         let (owners, others): (Vec<_>, Vec<_>) =
-            running.partition(|(_, source)| has_span(&source.inventory, shard, span));
-        let required_count = if shard == Shard::Log { context.config.settings.commit_copies } else { 1 };
+            self.iterate_running().partition(|(_, source)| has_span(&source.inventory, shard, span));
         let first_member = owners.iter().map(|&(&address, _)| address).find(|&address| environment.is_member(address));
-        if owners.len() >= required_count || !(self.is_urgent || first_member == Some(own_address)) {
+        let is_complete = shard == Shard::Log && owners.len() >= context.config.settings.commit_copies;
+        if is_complete || !(self.is_urgent || first_member == Some(own_address)) {
             return None;
         }
         let all_holders = (0..segment.rows.len()).flat_map(|index| segment.get_entry(index).holders);
         let holders = DaemonSet::from_iter(all_holders.copied().filter(|&slot: &Slot| Shard::Holder(slot) != shard));
-        let compute_rank = |&(&address, Source { inventory, .. }): &(&SocketAddr, &Source)| {
+        let count_related = |source: &Source| count_related_shards(&source.inventory, &holders, span);
+        // Daemons that stop together can have selected the same target. The inventory that lists a copy also lists every
+        // earlier one, so all but the first of them see that here.
+        let owner_related_count =
+            owners.iter().filter(|_| shard != Shard::Log).map(|(_, each)| count_related(each)).min();
+        let compute_rank = |&(&address, source): &(&SocketAddr, &Source)| {
+            let inventory = &source.inventory;
             // Replicas are asked first for the log's shard, but have no capacity to spare for the bulk of the messages.
             let is_preferred = (shard == Shard::Log) == environment.iterate_replicas().any(|each| each == address);
             // A rolling restart does not return to the daemons that it has passed.
             let age_rank = inventory.uptime.as_secs().checked_ilog(4);
             let tie_breaker = compute_digest(format!("{own_address}{address}").bytes().rev());
-            (
-                has_related_shard(inventory, &holders, span),
-                !has_space_for(inventory, segment),
-                !is_preferred,
-                age_rank,
-                tie_breaker,
-            )
+            // Another holder that has begun to fill this daemon will also offer it the rest.
+            let has_other_sender = count_related_shards(inventory, &holders, ALL_POSITIONS) > 0;
+            let lacks_space = !has_space_for(inventory, segment);
+            (count_related(source), lacks_space, has_other_sender, !is_preferred, age_rank, tie_breaker)
         };
         let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent || environment.is_member(address));
         targets
             .filter(|(_, source)| can_keep(&source.inventory, segment))
+            .filter(|(_, source)| owner_related_count.is_none_or(|count| count_related(source) < count))
             .min_by_key(compute_rank)
             .map(|(&address, _)| address)
     }
 
     /// Closes the offers that are complete or have failed. Their segments are examined again.
-    fn close_offers(&mut self, context: &mut Context, store: &HistoryStore, segments: &mut Vec<(Shard, Span)>) {
+    fn close_offers(&mut self, context: &mut Context, store: &HistoryStore) {
         let timeout = context.get_duration(Timeouts::HISTORY_OFFER_TIMEOUT);
-        self.offers.retain(|&OpenOffer { target, shard, span, heard_at, .. }| {
+        for offer in std::mem::take(&mut self.offers) {
+            let OpenOffer { target, shard, span, heard_at, is_unowned, .. } = offer;
             let inventory = self.directory.sources.get(&target).map(|source| &source.inventory);
             match (inventory, find_segment(store, shard, span).filter(|segment| segment.span.covers(span))) {
                 (_, None) => {}
@@ -128,13 +178,54 @@ impl Pass {
                 (Some(inventory), Some(segment))
                     if can_keep(inventory, segment) && !context.check_deadline(heard_at + timeout) =>
                 {
-                    return true;
+                    self.offers.push(offer);
+                    continue;
                 }
-                _ => self.directory.remove_source(context.now, target),
+                _ => {
+                    self.directory.remove_source(context.now, target);
+                    // The last copy is worth an attempt with each target.
+                    self.progress_at = if is_unowned { context.now } else { self.progress_at };
+                }
             }
-            segments.push((shard, span));
-            false
-        });
+            self.queue_segment(shard, span);
+        }
+    }
+
+    fn open_offers(&mut self, context: &mut Context, environment: &Environment, store: &HistoryStore) {
+        let max_offer_count = if self.is_urgent { MAX_URGENT_COUNT } else { 1 };
+        for _ in 0..MAX_EXAMINED_COUNT {
+            let Some(queued) = (self.offers.len() < max_offer_count).then(|| self.segments.pop_first()).flatten()
+            else {
+                break;
+            };
+            let (shard, span, is_unowned) = (queued.shard, queued.get_span(), queued.owner_count == 0);
+            context.wake_now();
+            let Some(segment) = find_segment(store, shard, span) else { continue };
+            // An open segment has grown since the survey, or has ended at its last message.
+            let span = Span { through: span.through.min(segment.span.through), ..span };
+            if let Some(target) = self.select_target(context, environment, (shard, span), segment) {
+                let (repeat_at, heard_at) = (context.now, context.now);
+                self.offers.push(OpenOffer { target, shard, span, repeat_at, heard_at, is_unowned });
+            } else if is_unowned {
+                self.refused_segments.push((shard, span));
+            }
+        }
+    }
+
+    /// Reports the segments that end with this daemon, one event for each shard.
+    fn report_abandonment(&self, context: &mut Context, store: &HistoryStore) {
+        let mut totals = BTreeMap::new();
+        for (shard, span) in self.iterate_unowned().chain(self.refused_segments.iter().copied()) {
+            let is_owned = self.iterate_running().any(|(_, source)| has_span(&source.inventory, shard, span));
+            let rows = find_segment(store, shard, span).filter(|_| !is_owned).map_or(&[][..], |segment| &segment.rows);
+            for row in rows {
+                let (first, last, count) = totals.entry(shard).or_insert((u64::MAX, 0, 0));
+                (*first, *last, *count) = (row.position.min(*first), row.position.max(*last), *count + 1);
+            }
+        }
+        for (first_position, last_position, message_count) in totals.into_values() {
+            context.output.report_event(Event::HistoryAbandonment { first_position, last_position, message_count });
+        }
     }
 
     /// Returns whether the pass has ended.
@@ -145,28 +236,17 @@ impl Pass {
         store: &HistoryStore,
         outbox: &mut Outbox,
     ) -> bool {
-        if self.segments.is_none() && !self.directory.poll_survey(context, environment, outbox) {
-            return false;
-        }
-        let mut segments = self.segments.take().unwrap_or_else(|| {
-            let segments = store.iterate_segments().filter(|&(shard, _)| self.is_urgent || shard == Shard::Log);
-            let mut segments = Vec::from_iter(segments.map(|(shard, segment)| (shard, segment.span)));
-            segments.sort_unstable_by_key(|(_, span)| span.through);
-            segments
-        });
-        self.close_offers(context, store, &mut segments);
-        let max_offer_count = if self.is_urgent { MAX_URGENT_COUNT } else { 1 };
-        for _ in 0..MAX_EXAMINED_COUNT {
-            let Some((shard, span)) = segments.pop_if(|_| self.offers.len() < max_offer_count) else { break };
-            // An open segment has grown since the survey, or has ended at its last message.
-            if let Some(segment) = find_segment(store, shard, span)
-                && let span = (Span { through: span.through.min(segment.span.through), ..span })
-                && let Some(target) = self.select_target(context, environment, (shard, span), segment)
-            {
-                self.offers.push(OpenOffer { target, shard, span, repeat_at: context.now, heard_at: context.now });
+        if !self.has_survey_ended {
+            if !self.directory.poll_survey(context, environment, outbox) {
+                return false;
             }
-            context.wake_now();
+            self.has_survey_ended = true;
+            let is_urgent = self.is_urgent;
+            let segments = store.iterate_segments().filter(|&(shard, _)| is_urgent || shard == Shard::Log);
+            segments.for_each(|(shard, segment)| self.queue_segment(shard, segment.span));
         }
+        self.close_offers(context, store);
+        self.open_offers(context, environment, store);
         for &mut OpenOffer { target, shard, span, ref mut repeat_at, .. } in &mut self.offers {
             if context.check_interval(repeat_at, context.get_duration(Timeouts::HISTORY_OFFER_INTERVAL))
                 && let Some((segment, source)) =
@@ -177,8 +257,6 @@ impl Pass {
                 outbox.send_message(context, target, HistoryMessage::Offer(offer));
             }
         }
-        let has_ended = segments.is_empty() && self.offers.is_empty();
-        self.segments = Some(segments);
         if self.is_urgent && self.sent_bytes < context.counters.history_sent_bytes {
             (self.sent_bytes, self.progress_at) = (context.counters.history_sent_bytes, context.now);
         }
@@ -187,7 +265,14 @@ impl Pass {
         } else {
             context.get_absence_limit()
         };
-        has_ended || context.check_deadline(self.progress_at + stall_limit)
+        let max_duration = context.get_absence_limit() * if self.iterate_unowned().next().is_some() { 2 } else { 1 };
+        let has_ended = (self.segments.is_empty() && self.offers.is_empty())
+            || context.check_deadline(self.progress_at + stall_limit)
+            || (self.is_urgent && context.check_deadline(self.started_at + max_duration));
+        if has_ended && self.is_urgent {
+            self.report_abandonment(context, store);
+        }
+        has_ended
     }
 }
 
@@ -218,8 +303,11 @@ impl Offers {
             Box::new(Pass {
                 is_urgent,
                 directory,
-                segments: None,
+                has_survey_ended: false,
+                segments: BTreeSet::new(),
                 offers: Vec::new(),
+                refused_segments: Vec::new(),
+                started_at: context.now,
                 progress_at: context.now,
                 sent_bytes: 0,
             })

@@ -147,8 +147,12 @@ impl Lifecycle {
             _ if stop.is_drained(&self.clients) => return Some(NoticeReason::DaemonStopped),
             _ => return has_timed_out.then_some(NoticeReason::NoQuorum),
         };
-        if participant.is_removed && (has_timed_out || !participant.replica.is_awaiting_successor()) {
-            return (has_timed_out || participant.has_handed_over_history()).then_some(NoticeReason::DaemonRemoved);
+        if participant.is_removed && !participant.replica.is_awaiting_successor() {
+            // The handover has its own time limit, for which no client's notice waits.
+            let is_notice_due = has_timed_out && stop.phase < StopPhase::Closing;
+            return (is_notice_due || participant.has_handed_over_history()).then_some(NoticeReason::DaemonRemoved);
+        } else if participant.is_removed && has_timed_out {
+            return Some(NoticeReason::DaemonRemoved);
         }
         if has_timed_out || participant.check_generation_end(context) {
             return Some(NoticeReason::NoQuorum);

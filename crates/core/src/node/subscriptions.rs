@@ -3,6 +3,8 @@
 //! Each method with `cost_bytes` queues a request, for which [`Output::confirm_request`](crate::Output::confirm_request)
 //! follows in order.
 
+use std::time::Duration;
+
 use ordercast_wire::predecessor::Predecessor;
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{Prefix, Start, Target};
@@ -10,7 +12,21 @@ use ordercast_wire::subscription::{Prefix, Start, Target};
 use crate::node::lifecycle::NodeState;
 use crate::{ClientKey, Node, ResumptionError};
 
+/// A stop waits for backlogs for at most the history's reach divided by this. The handovers and the start need the rest.
+const BACKLOG_WAIT_DIVISOR: u32 = 4;
+
 impl Node {
+    /// Returns how long a stop that begins now may wait for the backlogs of ended connections, if the cursors of
+    /// subscribers expire meanwhile.
+    pub fn compute_max_backlog_wait(&self) -> Option<Duration> {
+        let (counters, duration) = (self.get_counters(), self.config.tuning.history_duration);
+        let can_resume = self.lifecycle.clients.subscribers.has_subscribers() && !self.is_stop_requested();
+        // The reach of a daemon that has evicted nothing only states how long that has been a replica.
+        let reach_ms = counters.history_reach_ms.filter(|_| counters.history_eviction_count > 0);
+        (can_resume && !duration.is_zero())
+            .then(|| reach_ms.map_or(duration, Duration::from_millis) / BACKLOG_WAIT_DIVISOR)
+    }
+
     /// Makes the cluster count the requests of a new, bound connection. The caller tells the client its connection id only
     /// after [`Output::complete_registration`](crate::Output::complete_registration), so that no crash can lose its outcome.
     pub fn register_client(&mut self, client: ClientKey, uid: u32) {

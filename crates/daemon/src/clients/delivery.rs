@@ -15,8 +15,8 @@ use super::input::Input;
 use super::output::Output;
 use super::socket_buffer::{BufferDemand, enlarge_buffer, is_buffer_empty};
 
-/// How long the events that precede a notice wait for a client that gets no backlog file.
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// `ClientServer::notice_timeout`, unless a stop shortens that.
+pub(super) const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The writes within this time after a read from a blocked socket are its refill.
 const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
 
@@ -131,7 +131,20 @@ impl ClientServer {
         connection.receive_queue.held_bytes = 0;
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
-        self.end_connection(key, NOTICE_TIMEOUT);
+        self.end_connection(key, self.notice_timeout);
+    }
+
+    /// Lowers `notice_timeout` to `timeout`, also for the connections that have already ended.
+    pub(super) fn limit_notice_timeout(&mut self, timeout: Duration) {
+        self.notice_timeout = self.notice_timeout.min(timeout);
+        let deadline = self.now + self.notice_timeout;
+        for (key, connection) in &mut self.connections {
+            if connection.phase == ConnectionState::Ended && connection.deadline > deadline {
+                connection.deadline = deadline;
+                self.schedule.set_timer(key, connection, deadline);
+                self.schedule.mark_runnable(key, connection);
+            }
+        }
     }
 
     /// Gives a time slice to a connection of which only the last output remains, and returns its cost.

@@ -37,6 +37,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -103,6 +104,8 @@ pub struct ClientServer {
     undrained_sessions: BTreeSet<ClientKey>,
     /// The requests that those had left when the stop failed.
     discarded_request_count: usize,
+    /// How long the events that precede a notice wait for a client that gets no backlog file.
+    notice_timeout: Duration,
     schedule: Schedule,
     /// `None` allows every request.
     access_policy: Option<AccessPolicy>,
@@ -153,6 +156,7 @@ impl ClientServer {
             registration_count: 0,
             undrained_sessions: BTreeSet::new(),
             discarded_request_count: 0,
+            notice_timeout: delivery::MAX_NOTICE_TIMEOUT,
             schedule: Schedule::default(),
             closed_buffers: ClosedConnectionBuffers::default(),
             request_budget: RequestBudget::default(),

@@ -34,6 +34,9 @@ impl ClientServer {
     pub fn begin_stop(&mut self, node: &mut Node) {
         self.undrained_sessions = self.sessions.values().copied().collect();
         self.undrained_sessions.iter().for_each(|&key| self.connections[key].close_input());
+        if let Some(timeout) = node.compute_max_backlog_wait() {
+            self.limit_notice_timeout(timeout);
+        }
         node.begin_stop();
         self.drain_sessions(node);
     }

@@ -153,6 +153,9 @@ fn log_event(event: &Event) {
                 ahead, wait_s, "elections wait because wall clocks differ; correct them or start more hosts"
             );
         }
+        Event::HistoryAbandonment { first_position, last_position, message_count } => {
+            warn!(first_position, last_position, message_count, "no other daemon has copied a part of the history");
+        }
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");
         }

@@ -22,6 +22,7 @@ mod generation_continuity;
 mod graceful_stop;
 mod group_table_limit;
 mod history;
+mod history_copies;
 mod host_changes;
 mod host_scores;
 mod intake_fairness;

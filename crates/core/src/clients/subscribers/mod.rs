@@ -62,6 +62,10 @@ impl Subscribers {
         self.ended_replays.extend(self.replays.remove(&client).map(|_| client));
     }
 
+    pub fn has_subscribers(&self) -> bool {
+        !self.positions.is_empty()
+    }
+
     pub fn is_replaying(&self, client: ClientKey) -> bool {
         self.replays.contains_key(&client)
     }

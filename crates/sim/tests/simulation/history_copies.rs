@@ -1,0 +1,189 @@
+//! The copies of the history that stopping daemons leave behind.
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation};
+use ordercast_wire::cursor::Cursor;
+use ordercast_wire::request::Service;
+use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
+
+use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters, has_all_replicas};
+
+const PAYLOAD_BYTES: usize = 10_000;
+
+/// A cluster whose history has `message_count` messages of one sender after `cursor`.
+struct FilledCluster {
+    simulation: Simulation,
+    cursor: Cursor,
+    message_count: usize,
+}
+
+impl FilledCluster {
+    fn start_cluster(mut parameters: Parameters, message_count: usize) -> Self {
+        parameters.tuning.history_duration = 300 * SECOND;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+        Self::fill_history(simulation, message_count)
+    }
+
+    fn fill_history(mut simulation: Simulation, message_count: usize) -> Self {
+        simulation.run_for(SECOND);
+        let status = simulation.cluster.get_status(0);
+        let cursor = Cursor { generation: status.generation.unwrap(), position: status.position };
+        let sender = simulation.cluster.connect_client(0, "sender").unwrap();
+        for _ in 0..message_count {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g"], PAYLOAD_BYTES));
+            simulation.run_for(MILLISECOND);
+        }
+        simulation.run_for(SECOND);
+        Self { simulation, cursor, message_count }
+    }
+
+    fn restart_daemons(&mut self, hosts: &[HostIndex]) {
+        let stop = self.simulation.cluster.inject_fault(Fault::Stop(hosts.to_vec()));
+        let have_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
+        self.simulation.wait_until("the daemons have exited", 23 * SECOND, have_exited);
+        self.simulation.cluster.heal_fault(stop);
+        self.simulation.wait_until_formed();
+    }
+
+    /// Lists the daemons that store most of the messages, the one with the most bytes last.
+    fn list_storing_hosts(&self) -> Vec<HostIndex> {
+        let cluster = &self.simulation.cluster;
+        let get_bytes = |&host: &HostIndex| cluster.get_node(host).unwrap().get_counters().history_bytes as usize;
+        let mut hosts = cluster.list_running_hosts();
+        hosts.retain(|host| 2 * get_bytes(host) > self.message_count * PAYLOAD_BYTES);
+        hosts.sort_by_key(get_bytes);
+        hosts
+    }
+
+    fn count_abandoned_messages(&self) -> usize {
+        let counts = self.simulation.cluster.events.iter().map(|reported| match reported.event {
+            Event::HistoryAbandonment { message_count, .. } => message_count as usize,
+            _ => 0,
+        });
+        counts.sum()
+    }
+
+    #[track_caller]
+    fn finish_with_complete_replay(mut self) {
+        let reader = self.simulation.cluster.connect_client(0, "reader").unwrap();
+        let request =
+            SubscriptionRequest::Subscribe { start: Start::After(self.cursor), targets: vec![Target::Group("g")] };
+        self.simulation.cluster.request_subscription(reader, &request);
+        self.simulation.wait_until("the replay has ended", 60 * SECOND, |each| each.get_replay_end(reader).is_some());
+        let cluster = &self.simulation.cluster;
+        let result = (cluster.get_replay_end(reader).unwrap().err(), cluster.get_replay_extent(reader).1);
+        assert_eq!(result, (None, self.message_count));
+        assert_eq!(self.count_abandoned_messages(), 0);
+        self.simulation.finish_run();
+    }
+
+    /// Limits what `hosts` send of the history to 200 kB/s.
+    fn build_slow_links(hosts: &[HostIndex]) -> Fault {
+        let limit = Impairment::RateLimit { kilobits_per_second: 1600, queue_bytes: 64 << 10 };
+        Fault::Noise(
+            hosts.iter().map(|&host| LinkRule::impair_outbound(&[host], Filter::Kind("History"), limit)).collect(),
+        )
+    }
+}
+
+/// Bugs 2601 and 2800. One copy takes longer than `removal_timeout`, and with 400 messages longer than twice that.
+#[test]
+fn rolling_restart_keeps_a_history_that_one_stop_cannot_copy() {
+    for (protocol_version, message_count) in [(8, 250), (9, 400)] {
+        let mut parameters = build_parameters(3);
+        // The factor keeps the background repair much slower than the links.
+        (parameters.settings.protocol_version, parameters.tuning.history_scale_factor) = (protocol_version, 64);
+        let mut cluster = FilledCluster::start_cluster(parameters, message_count);
+        let slow_links = cluster.simulation.cluster.inject_fault(FilledCluster::build_slow_links(&[0, 1, 2]));
+        (0..3).for_each(|host| cluster.restart_daemons(&[host]));
+        cluster.simulation.cluster.heal_fault(slow_links);
+        cluster.finish_with_complete_replay();
+    }
+}
+
+/// Returns 3 hosts, of which only the first can be a replica while it runs.
+fn start_beside_leaf_only_hosts(history_bytes: usize, message_count: usize) -> FilledCluster {
+    let mut simulation = Simulation::new(build_parameters(3));
+    for host in 1..3 {
+        let tuning = &mut simulation.cluster.get_config_mut(host).tuning;
+        (tuning.is_leaf_only, tuning.history_bytes) = (true, history_bytes);
+    }
+    simulation.start_cluster(3);
+    FilledCluster::fill_history(simulation, message_count)
+}
+
+/// Bug 2804.
+#[test]
+fn leaf_only_successor_takes_the_history() {
+    let mut cluster = start_beside_leaf_only_hosts(64 << 20, 100);
+    (0..3).for_each(|_| cluster.restart_daemons(&[0]));
+    cluster.finish_with_complete_replay();
+}
+
+/// Bug 2804.
+#[test]
+fn stop_reports_the_messages_that_no_daemon_takes() {
+    let mut cluster = start_beside_leaf_only_hosts(0, 100);
+    cluster.restart_daemons(&[0]);
+    assert_eq!(cluster.count_abandoned_messages(), 100);
+    cluster.simulation.finish_run();
+}
+
+/// Bug 2800.
+#[test]
+fn stop_reports_the_messages_that_it_cannot_copy_in_time() {
+    let mut cluster = start_beside_leaf_only_hosts(64 << 20, 600);
+    cluster.simulation.cluster.inject_fault(FilledCluster::build_slow_links(&[0]));
+    cluster.restart_daemons(&[0]);
+    assert!((200..500).contains(&cluster.count_abandoned_messages()), "{}", cluster.count_abandoned_messages());
+    cluster.simulation.finish_run();
+}
+
+/// Returns 3 ring members, 9 followers and 6 leaves. The result's leaf has just restarted, so every stop prefers it.
+fn start_with_recent_leaf(protocol_version: u8) -> (FilledCluster, HostIndex) {
+    let mut parameters = build_ring_parameters(18, 3);
+    (parameters.settings.commit_copies, parameters.settings.protocol_version) = (3, protocol_version);
+    parameters.tuning.replica_count = Some(12);
+    let mut cluster = FilledCluster::start_cluster(parameters, 500);
+    cluster.simulation.run_for(17 * SECOND);
+    let leaf = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf).pop().unwrap();
+    cluster.restart_daemons(&[leaf]);
+    (cluster, leaf)
+}
+
+/// Bugs 2602 and 2805.
+#[test]
+fn concurrent_stops_leave_commit_copies_on_distinct_daemons() {
+    for protocol_version in [8, 9] {
+        let (mut cluster, _) = start_with_recent_leaf(protocol_version);
+        let holders = cluster.list_storing_hosts();
+        assert_eq!(holders.len(), 3);
+        cluster.restart_daemons(&holders);
+        for _ in 0..2 {
+            let host = cluster.list_storing_hosts().pop().expect("a daemon stores the messages");
+            cluster.simulation.cluster.restart_daemons(&[host]);
+            cluster.simulation.run_for(100 * MILLISECOND);
+            cluster.simulation.wait_until_formed();
+        }
+        cluster.finish_with_complete_replay();
+    }
+}
+
+/// The survey succeeds, and then the leaves, which are the preferred targets, stop answering.
+#[test]
+fn stop_tries_every_target_for_its_last_copy() {
+    let (mut cluster, leaf) = start_with_recent_leaf(9);
+    let holder = cluster.list_storing_hosts()[0];
+    cluster.simulation.cluster.inject_fault(Fault::Stop(vec![holder]));
+    let has_copied = |each: &Cluster| each.get_node(leaf).unwrap().get_counters().history_copied_bytes > 0;
+    cluster.simulation.wait_until("the copying has begun", 5 * SECOND, has_copied);
+    let leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let silent_hosts = Vec::from_iter(leaves.into_iter().filter(|&host| host != holder));
+    let rule = LinkRule::impair_inbound(&silent_hosts, Filter::Kind("History"), Impairment::Loss(1.0));
+    let loss = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    cluster.simulation.wait_until("the daemon has exited", 10 * SECOND, |each| each.get_node(holder).is_none());
+    cluster.simulation.cluster.heal_fault(loss);
+    assert_eq!(cluster.list_storing_hosts().len(), 3);
+    cluster.simulation.finish_run();
+}
