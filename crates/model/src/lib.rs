@@ -26,7 +26,7 @@ pub use payloads::{PayloadModel, PayloadRule};
 pub use state::State;
 pub use stops::{StopModel, StopRule};
 pub use tail_commit::{TailCommitModel, TailCommitRule};
-pub use tail_cut::{TailCutModel, TailCutRule};
+pub use tail_cut::{TailCutModel, TailCutRule, TailExchangeModel, TailExchangeRule};
 pub use transition::Action;
 
 /// A rule of the protocol that [`RingLogModel::removed_rule`] can remove, to show that it is necessary.

@@ -4,9 +4,14 @@
 //! or crashed is one that takes no further step. So each state is checked with every majority as the voters, and with
 //! the other daemons as late ones. That covers a ring that is only cut off, and continues after the decision.
 //!
-//! [`TailCommitModel`](crate::TailCommitModel) shows that there is only one decision.
+//! [`TailCommitModel`](crate::TailCommitModel) shows that there is only one decision, and [`TailExchangeModel`] adds the
+//! exchange between the survivors.
+
+mod exchange;
 
 use stateright::{Model, Property};
+
+pub use exchange::{TailExchangeModel, TailExchangeRule};
 
 const DAEMON_COUNT: usize = 3;
 /// The daemon whose client joins the group late. The others are members from the start.
@@ -98,6 +103,8 @@ enum Item {
     Join {
         released_id: u8,
     },
+    /// Every active daemon has the last change. Only [`TailExchangeModel`] emits it.
+    Confirmation(Cut),
 }
 
 /// What one daemon has learned from its items.
@@ -249,6 +256,7 @@ impl TailCutModel {
                 daemon.held_id = daemon.held_id.max(release.id);
                 daemon.discarded_ids |= discarded_ids;
             }
+            Item::Confirmation(release) => daemon.release = release,
             Item::Join { released_id } => {
                 daemon.is_member = true;
                 if self.has_rule(TailCutRule::JoinStatesRelease) {

@@ -1,9 +1,11 @@
-//! Searches every state of the tail's two models, and shows that the removal of each rule yields a counterexample.
+//! Searches every state of the tail's three models, and shows that the removal of each rule yields a counterexample.
 
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use ordercast_model::{TailCommitModel, TailCommitRule, TailCutModel, TailCutRule};
+use ordercast_model::{
+    TailCommitModel, TailCommitRule, TailCutModel, TailCutRule, TailExchangeModel, TailExchangeRule,
+};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const CHANGES: TailCutModel =
@@ -19,6 +21,7 @@ impl<T: Clone + Debug + PartialEq + Send + Sync> CheckedValue for T {}
 trait CheckedModel: Model<State: CheckedValue + Hash, Action: CheckedValue> + Copy + Debug + Send + Sync + 'static {}
 impl CheckedModel for TailCutModel {}
 impl CheckedModel for TailCommitModel {}
+impl CheckedModel for TailExchangeModel {}
 
 fn assert_properties_hold(model: impl CheckedModel) {
     let checker = model.checker().spawn_dfs().join();
@@ -77,5 +80,36 @@ fn each_rule_of_the_commit_is_necessary() {
     ];
     for rule in rules {
         assert_property_fails(TailCommitModel { removed_rule: Some(rule), ..GENERATIONS });
+    }
+}
+
+#[test]
+fn survivors_that_exchange_their_logs_agree() {
+    for stream in [CHANGES, LATE_JOIN] {
+        let model = TailExchangeModel { stream, removed_rule: None };
+        let checker = model.checker().spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        if let Some(path) = checker.discovery("no loss violates a guarantee") {
+            panic!("{:?} after {:?}", model.find_violation(path.last_state()), path.clone().into_actions());
+        }
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn each_rule_of_the_exchange_is_necessary() {
+    let cases = [
+        (CHANGES, TailExchangeRule::SurvivorsShareReleases),
+        (CHANGES, TailExchangeRule::SurvivorsSharePayloads),
+        (CHANGES, TailExchangeRule::FetchNeedsFloor),
+        (CHANGES, TailExchangeRule::CutSelectsDiscards),
+        (CHANGES, TailExchangeRule::TailEndsBeforeOwnDiscard),
+        (CHANGES, TailExchangeRule::OutdatedCutIsReplaced),
+        (CHANGES, TailExchangeRule::CutNeedsActiveVote),
+        (CHANGES, TailExchangeRule::CutHasLastChange),
+        (CHANGES, TailExchangeRule::MinorityDeliversOnlyReleases),
+    ];
+    for (stream, rule) in cases {
+        assert_property_fails(TailExchangeModel { stream, removed_rule: Some(rule) });
     }
 }
