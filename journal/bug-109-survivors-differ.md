@@ -60,8 +60,13 @@ The first model had votes and the decision as actions, and three generations. It
 
 A release now waits one more round trip after a suspension, a resumption or a removal. That was not measured. The normal path has no new item and no new wait.
 
+## The third fix
+
+The second fix left out survivors without a majority, and a daemon that votes over 1 s late and lacks a payload. A design review (a model) showed that both have a solution.
+[The survivors' exchange](tail-exchange.md) covers them, with bugs [2500](bug-2500-tail-ignores-non-voter.md) and [2503](bug-2503-suspended-daemon-decides-tail.md).
+
+**Tests.** In `tails::exchange`: `survivors_without_a_majority_deliver_the_releases_that_one_of_them_knows`, `paused_survivor_fetches_the_payloads_of_the_cut` and `survivor_fetches_the_payloads_of_the_cut_after_it_has_left_the_generation`.
+
 ## What remains
 
-- Survivors that are no majority of the hosts, even with the restarted ones, give only the notice. They cannot tell the crash from a partition. They could still agree on the releases that one of them knows, which is not built.
-- So can a daemon that is suspended, or votes over 1 s late, or whose next generation loses its ring during the decision.
-- A restarted daemon counts for the quorum without its past. If only such voters knew of a suspension, the suspended daemon delivers what it holds, which can end early.
+A suspended or isolated survivor, for which [no fix exists](bug-2902-suspended-survivors.md), and the limits in [the decision](tail-exchange.md#limits).

@@ -46,12 +46,14 @@ pub struct RetentionOverflow {
     pub period_ns: Range<u64>,
 }
 
-/// A loss of the ring, after which a majority of the daemons ran and reached each other until their clients' notices.
+/// A loss of the ring, after which some daemons ran and reached each other before their clients' notices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RingLoss {
     pub time_ns: u64,
-    /// Those of them that were active. Their clients must get every safe message that anybody gets (P7.3, P7.4).
+    /// Those of them that were active. Their clients must get every safe message that one of them gets (P7.3).
     pub survivor_names: Vec<String>,
+    /// Whether a majority of the hosts ran too. They must then get every one that anybody gets (P7.4).
+    pub has_majority: bool,
 }
 
 /// The conditions of a run.

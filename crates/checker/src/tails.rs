@@ -10,7 +10,7 @@ use crate::faults::FaultIndex;
 use crate::history::{History, NEVER, SendEntry};
 use crate::log::TailDelivery;
 use crate::violation::Findings;
-use crate::{End, Predicate};
+use crate::{End, Predicate, RingLoss};
 
 /// The indices of a sender and of its send.
 type SendKey = (usize, usize);
@@ -22,6 +22,8 @@ struct SafeDeliveries {
     tail_positions: HashMap<SendKey, u64>,
     /// By destination, the messages in some tail, or after the shortest prefix of the checked connections.
     by_destination: HashMap<usize, Vec<SendKey>>,
+    /// Those of them that a connection of a [`RingLoss`]'s survivor has received.
+    survivor_keys: HashSet<SendKey>,
 }
 
 /// The check of one connection.
@@ -36,7 +38,7 @@ struct TailCheck<'a> {
 /// Returns the number of deliveries in tails.
 pub(crate) fn check_tails(history: &History, faults: &FaultIndex, findings: &mut Findings) -> u64 {
     let is_checked =
-        |&index: &usize| history.connections[index].tail.is_some() || has_lost_ring(history, faults, index);
+        |&index: &usize| history.connections[index].tail.is_some() || find_ring_loss(history, faults, index).is_some();
     let mut recipients = Vec::from_iter((0..history.infos.len()).filter(is_checked));
     let get_generation = |&index: &usize| history.connections[index].generation;
     recipients.sort_by_key(get_generation);
@@ -46,6 +48,9 @@ pub(crate) fn check_tails(history: &History, faults: &FaultIndex, findings: &mut
             TailCheck::new(history, findings, recipient).check_messages(&mut deliveries);
         }
         deliveries.index_messages(history, recipients);
+        for &recipient in recipients.iter().filter(|&&index| find_ring_loss(history, faults, index).is_some()) {
+            TailCheck::new(history, findings, recipient).record_survivor_keys(faults, &mut deliveries);
+        }
         for &recipient in recipients {
             TailCheck::new(history, findings, recipient).check_completeness(faults, &deliveries);
         }
@@ -53,13 +58,13 @@ pub(crate) fn check_tails(history: &History, faults: &FaultIndex, findings: &mut
     history.connections.iter().flat_map(|connection| &connection.tail).map(|tail| tail.len() as u64).sum()
 }
 
-/// Whether the connection got its notice because of a [`RingLoss`](crate::RingLoss) that its daemon has survived.
-fn has_lost_ring(history: &History, faults: &FaultIndex, index: usize) -> bool {
+/// Returns the loss that the connection's daemon has survived, and that has caused its notice.
+fn find_ring_loss<'a>(history: &History, faults: &'a FaultIndex, index: usize) -> Option<&'a RingLoss> {
     let info = &history.infos[index];
     let mut losses =
         faults.scenario.ring_losses.iter().filter(|loss| (info.open_ns..info.end_ns).contains(&loss.time_ns));
-    info.end == End::Notice(NoticeReason::NoQuorum)
-        && losses.any(|loss| loss.survivor_names.contains(&info.daemon_name))
+    losses
+        .find(|loss| info.end == End::Notice(NoticeReason::NoQuorum) && loss.survivor_names.contains(&info.daemon_name))
 }
 
 impl SafeDeliveries {
@@ -188,18 +193,31 @@ impl<'a> TailCheck<'a> {
         problems.into_iter().find(|problem| problem.0).map(|(_, predicate, problem)| (predicate, problem))
     }
 
-    /// A tail skips no safe message. It also lacks none at its end, unless a restart has deleted votes: the others can
-    /// then be unaware of their suspension.
+    fn iterate_tail_keys(&self) -> impl Iterator<Item = SendKey> {
+        self.get_tail().iter().filter_map(|delivery| self.history.find_send(delivery.id))
+    }
+
+    fn record_survivor_keys(&self, faults: &FaultIndex, deliveries: &mut SafeDeliveries) {
+        let end_position = self.history.connections[self.recipient].end_position;
+        deliveries.survivor_keys.extend(self.iterate_tail_keys());
+        for (destination, &start_ns) in &self.start_times {
+            let is_in_prefix = |&&(sender, send_index): &&SendKey| {
+                let send = &self.history.sends[sender][send_index];
+                send.get_position().is_some_and(|position| position < end_position)
+                    && start_ns.saturating_add(faults.scenario.clock_error_ns) < send.send_ns
+                    && !self.is_ignored(sender)
+            };
+            let keys = deliveries.by_destination.get(destination).into_iter().flatten();
+            deliveries.survivor_keys.extend(keys.filter(is_in_prefix));
+        }
+    }
+
+    /// A tail skips no safe message. That of a [`RingLoss`]'s survivor also lacks none at its end. Any other can end with
+    /// the last release that its side of a partition knows.
     fn check_completeness(&mut self, faults: &FaultIndex, deliveries: &SafeDeliveries) {
-        let (history, info) = (self.history, &self.history.infos[self.recipient]);
-        let has_restart = faults
-            .entries
-            .iter()
-            .any(|fault| fault.loses_state() && (info.open_ns..info.end_ns).contains(&fault.end_ns));
-        let is_complete = has_lost_ring(history, faults, self.recipient)
-            || (info.end == End::Notice(NoticeReason::NoQuorum) && !has_restart);
-        let own_keys =
-            HashSet::<_>::from_iter(self.get_tail().iter().filter_map(|delivery| history.find_send(delivery.id)));
+        let history = self.history;
+        let loss = find_ring_loss(history, faults, self.recipient);
+        let own_keys = HashSet::<_>::from_iter(self.iterate_tail_keys());
         let last_position =
             own_keys.iter().filter_map(|&(sender, index)| history.sends[sender][index].get_position()).max();
         let last_tail_position = self.get_tail().last().map(|delivery| delivery.position);
@@ -215,8 +233,10 @@ impl<'a> TailCheck<'a> {
                 };
                 let is_skipped = send.get_position().is_some_and(|position| Some(position) < last_position)
                     || tail_position.is_some_and(|position| Some(position) < last_tail_position);
-                if is_eligible && (is_complete || is_skipped) && !own_keys.contains(&key) && !self.is_ignored(sender) {
-                    missing.push((key, if tail_position.is_some() { "P7.3" } else { "P7.4" }));
+                let is_on_survivor = deliveries.survivor_keys.contains(&key);
+                let is_required = is_skipped || loss.is_some_and(|loss| loss.has_majority || is_on_survivor);
+                if is_eligible && is_required && !own_keys.contains(&key) && !self.is_ignored(sender) {
+                    missing.push((key, if tail_position.is_some() || is_on_survivor { "P7.3" } else { "P7.4" }));
                 }
             }
         }

@@ -36,6 +36,8 @@ pub struct Simulation {
     pub cluster: Cluster,
     workload: Option<Workload>,
     pub(crate) ring_losses: Vec<RingLoss>,
+    /// The survivors that may get a payload after its delivery on another daemon.
+    pub(crate) late_survivors: Vec<HostIndex>,
 }
 
 impl Simulation {
@@ -43,7 +45,12 @@ impl Simulation {
     pub fn new(parameters: Parameters) -> Self {
         trace!(parameters.trace_level, Events, Time(0), "{parameters:?}");
         let rng = Rng::with_seed(parameters.seed).fork();
-        Self { cluster: Cluster::new(parameters, rng), workload: None, ring_losses: Vec::new() }
+        Self {
+            cluster: Cluster::new(parameters, rng),
+            workload: None,
+            ring_losses: Vec::new(),
+            late_survivors: Vec::new(),
+        }
     }
 
     /// Starts every daemon at once, and runs until the cluster has formed.
@@ -181,7 +188,8 @@ impl Simulation {
         self.drain_connections();
         self.cluster.check_divergences();
         for loss in &self.ring_losses {
-            let survivors = Vec::from_iter(loss.survivor_names.iter().map(|name| crate::parse_host_name(name)));
+            let survivors = loss.survivor_names.iter().map(|name| crate::parse_host_name(name));
+            let survivors = Vec::from_iter(survivors.filter(|host| !self.late_survivors.contains(host)));
             self.cluster.clients.safe_payloads.check_tails(&survivors);
         }
         let scenario = self.build_scenario();

@@ -68,8 +68,11 @@ fn find_ring_loss(run: &RunParameters, faults: &[FaultRecord], record: &FaultRec
     let is_minority = 2 * record.targets.len() < run.workload.daemon_count;
     let is_isolated_crash = record.fault.action == Action::Kill && faults.iter().filter(is_near).count() == 1;
     let survivors = (0..run.workload.daemon_count).filter(|index| !record.targets.contains(index));
-    (is_minority && is_isolated_crash)
-        .then(|| RingLoss { time_ns: record.effective_ns, survivor_names: survivors.map(format_daemon_name).collect() })
+    (is_minority && is_isolated_crash).then(|| RingLoss {
+        time_ns: record.effective_ns,
+        survivor_names: survivors.map(format_daemon_name).collect(),
+        has_majority: true,
+    })
 }
 
 fn convert_fault(record: &FaultRecord) -> Option<Fault> {

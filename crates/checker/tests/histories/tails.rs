@@ -23,6 +23,7 @@ struct TailHistory {
     of_removed_sender: SentMessage,
     /// What connections 1 and 2 get between their prefixes and their notices.
     tails: [Vec<Item>; 2],
+    has_majority: bool,
 }
 
 fn build_delivery(index: u64, message: &SentMessage) -> Item {
@@ -49,17 +50,28 @@ impl TailHistory {
             [Item::TailMarker].into_iter().chain(messages.map(|(each, index)| build_delivery(index, each))),
         );
         let tails = [tail.clone(), tail];
-        Self { model, early, agreed, released: [first, second], unreleased, other_group, of_removed_sender, tails }
+        Self {
+            model,
+            early,
+            agreed,
+            released: [first, second],
+            unreleased,
+            other_group,
+            of_removed_sender,
+            tails,
+            has_majority: true,
+        }
     }
 
     fn list_predicates(self) -> Vec<&'static str> {
-        let Self { mut model, tails, .. } = self;
+        let Self { mut model, tails, has_majority, .. } = self;
         model.scenario.tolerated_failure_count = 1;
         model.start_fault(FaultKind::Kill, &[0]);
-        model
-            .scenario
-            .ring_losses
-            .push(RingLoss { time_ns: model.time_ns, survivor_names: [1, 2].map(format_daemon_name).into() });
+        model.scenario.ring_losses.push(RingLoss {
+            time_ns: model.time_ns,
+            survivor_names: [1, 2].map(format_daemon_name).into(),
+            has_majority,
+        });
         model.end_daemon_connections(&[0], End::ConnectionLost);
         model.time_ns += 11 * SECOND_NS;
         for (client, tail) in (1..).zip(tails) {
@@ -104,6 +116,25 @@ fn one_survivor_gets_only_its_notice() {
 #[test]
 fn only_the_crashed_daemon_has_delivered_a_safe_message() {
     assert_detected("P7.4", |history| history.tails = Default::default());
+}
+
+#[test]
+fn survivors_without_a_majority_need_only_agree() {
+    let list_predicates = |tail_lengths: [usize; 2]| {
+        let mut history = TailHistory { has_majority: false, ..TailHistory::new() };
+        history.tails.iter_mut().zip(tail_lengths).for_each(|(tail, length)| tail.truncate(length));
+        history.list_predicates()
+    };
+    assert_eq!([[0, 0], [2, 2], [2, 0], [2, 3]].map(list_predicates), [vec![], vec![], vec!["P7.3"], vec!["P7.3"]]);
+}
+
+#[test]
+fn survivor_without_a_majority_lacks_a_message_from_the_prefix_of_another() {
+    assert_detected("P7.3", |history| {
+        let items = &history.model.clients[0].items;
+        let deliveries = items.iter().map(|(_, item)| item.clone()).filter(|item| matches!(item, Item::Delivery(..)));
+        (history.has_majority, history.tails) = (false, [deliveries.skip(1).collect(), Vec::new()]);
+    });
 }
 
 #[test]

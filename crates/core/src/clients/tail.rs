@@ -1,42 +1,66 @@
-//! A daemon's part in the [tail](crate::format::tail) of a generation that it has left: its vote, and the clients whose
-//! notices wait for the cut.
+//! A daemon's part in the [tail](crate::format::tail) of a generation that it has left: its vote, its log, and the clients
+//! whose notices wait for the cut.
 //!
-//! A client waits only if this daemon holds a safe message for it. Its notice follows the commit of a cut, or a timeout.
+//! A client waits only if the log has a safe message for it. Its notice follows the cut, or a timeout.
 //!
-//! Invariant: a client that gets the marker gets every message of the cut that is for it, and no other.
+//! Invariant: a client that gets the marker gets every message for it up to the cut, or else up to the last known release.
+
+mod exchange;
+mod log;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::session::TAIL_MARKER;
 
-use crate::format::tail::{SafePrefix, StreamEnd, TailCut, TailVote};
+use crate::clients::delivery::Delivery;
+use crate::clients::submission::ClientTable;
+use crate::format::datagram::Control;
+use crate::format::messages::tail_exchange::{LogReply, LogRequest};
+use crate::format::tail::{StreamEnd, TailCut, TailVote};
 use crate::format::timeouts::Timeouts;
+use crate::replica::item_recovery::get_recovery_delay;
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
+pub(crate) use exchange::LogExchange;
+use exchange::RecentRequesters;
+pub(crate) use log::TailLog;
 
-/// A safe message that the daemon holds, and has not seen released.
+/// For how many absence limits a daemon keeps the log of a generation that it has left, for survivors that have paused.
+const LOG_LIFETIME_FACTOR: u32 = 6;
+
+/// A safe message of a tail.
 pub(crate) struct HeldMessage {
-    pub id: u64,
     pub frame: Vec<u8>,
     pub recipients: Vec<ClientKey>,
 }
 
-struct PendingTail {
-    generation: u64,
-    held: SafePrefix,
-    /// Ascending. The origins' send buffers and work windows bound them.
-    messages: Vec<HeldMessage>,
+struct PendingClients {
     /// The recipients whose connections are open.
     clients: BTreeSet<ClientKey>,
+    /// The groups at the end of the stream, and the connections once the daemon has replaced its table. Both select the
+    /// recipients of a payload that arrives later.
+    delivery: Delivery,
+    client_table: Option<ClientTable>,
+    /// When the first cut arrived.
+    cut_at: Option<Time>,
+}
+
+struct EndedStream {
+    exchange: LogExchange,
     /// By [`Context::get_real_time`].
-    started_at: Time,
+    ended_at: Time,
+    pending: Option<PendingClients>,
 }
 
 #[derive(Default)]
 pub(crate) struct Tail {
     vote: TailVote,
-    pending: Option<PendingTail>,
+    /// For the present generation, while that is without a working ring.
+    current: Option<Box<LogExchange>>,
+    ended: Option<Box<EndedStream>>,
+    requesters: RecentRequesters,
 }
 
 impl Tail {
@@ -44,29 +68,56 @@ impl Tail {
         &self.vote
     }
 
+    fn get_pending_mut(&mut self) -> Option<&mut PendingClients> {
+        self.ended.as_mut()?.pending.as_mut()
+    }
+
     pub fn has_client(&self, client: ClientKey) -> bool {
-        self.pending.as_ref().is_some_and(|pending| pending.clients.contains(&client))
+        let pending = self.ended.as_ref().and_then(|ended| ended.pending.as_ref());
+        pending.is_some_and(|pending| pending.clients.contains(&client))
     }
 
-    /// Returns the generation for whose cut clients wait.
+    /// Returns the generation that this daemon has left, while it keeps the log of that.
     #[inline]
-    pub fn get_pending_generation(&self) -> Option<u64> {
-        self.pending.as_ref().map(|pending| pending.generation)
+    pub fn get_ended_generation(&self) -> Option<u64> {
+        self.ended.as_ref().map(|ended| ended.exchange.generation)
     }
 
-    pub fn abstain_from_vote(&mut self, output: &mut dyn Output) {
+    /// Replaces the vote, after the end of the previous tail.
+    pub fn replace_vote(&mut self, output: &mut dyn Output, vote: TailVote) {
         self.end_clients(output);
-        self.vote = TailVote::Abstention;
+        (self.vote, self.current, self.ended) = (vote, None, None);
     }
 
-    /// Replaces the vote, and takes over the recipients of `messages`.
-    pub fn begin_vote(&mut self, context: &mut Context, end: StreamEnd, messages: Vec<HeldMessage>) {
-        self.end_clients(context.output);
-        let clients = BTreeSet::from_iter(messages.iter().flat_map(|message| &message.recipients).copied());
-        let started_at = context.get_real_time();
-        let pending = PendingTail { generation: end.generation, held: end.held, messages, clients, started_at };
-        self.pending = Some(pending).filter(|pending| !pending.clients.is_empty());
-        self.vote = TailVote::StreamEnd(StreamEnd { has_recipients: self.pending.is_some(), ..end });
+    /// Returns the exchange of `generation`, with all that `delivery` knows.
+    pub fn take_exchange(&mut self, context: &Context, generation: u64, delivery: &Delivery) -> LogExchange {
+        let log = delivery.export_tail_log();
+        let Some(mut exchange) = self.current.take().filter(|exchange| exchange.generation == generation) else {
+            return LogExchange::new(generation, log, delivery.list_tail_peers(context));
+        };
+        exchange.rebase_log(log);
+        *exchange
+    }
+
+    /// Replaces the vote, and takes over `clients`.
+    pub fn begin_vote(
+        &mut self,
+        context: &mut Context,
+        end: StreamEnd,
+        exchange: LogExchange,
+        (clients, delivery): (BTreeSet<ClientKey>, Delivery),
+    ) {
+        let pending =
+            (!clients.is_empty()).then_some(PendingClients { clients, delivery, client_table: None, cut_at: None });
+        self.replace_vote(context.output, TailVote::StreamEnd(StreamEnd { has_recipients: pending.is_some(), ..end }));
+        self.ended = Some(Box::new(EndedStream { exchange, ended_at: context.get_real_time(), pending }));
+    }
+
+    /// Keeps the first table that the daemon replaces after [`Self::begin_vote`].
+    pub fn keep_client_table(&mut self, clients: ClientTable) {
+        if let Some(pending) = self.get_pending_mut() {
+            pending.client_table.get_or_insert(clients);
+        }
     }
 
     pub fn handle_proposal(&mut self, cut: TailCut) {
@@ -75,51 +126,134 @@ impl Tail {
         }
     }
 
+    /// Once one active survivor has timed out, the others agree with it only without the cut.
     pub fn handle_commit(&mut self, output: &mut dyn Output, cut: TailCut) {
-        if let Some(pending) = self.pending.as_ref().filter(|pending| pending.holds_cut(cut)) {
-            pending.deliver_messages(output, cut.prefix.id);
+        let exchange = self.ended.as_mut().map(|ended| &mut ended.exchange);
+        match exchange.filter(|exchange| exchange.generation == cut.generation && !exchange.log.has_timed_out()) {
+            Some(exchange) => exchange.log.record_cut(cut.prefix),
+            None => self.end_clients(output),
         }
-        self.end_clients(output);
+    }
+
+    fn find_exchange(&mut self, generation: u64) -> Option<&mut LogExchange> {
+        let exchanges =
+            self.current.as_deref_mut().into_iter().chain(self.ended.as_mut().map(|each| &mut each.exchange));
+        exchanges.into_iter().find(|exchange| exchange.generation == generation)
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, source: SocketAddr, request: LogRequest) {
+        let (generation, referrals) = (request.generation, self.requesters.record_request(request.generation, source));
+        let mut reply = LogReply { generation, summary: None, page: None, referrals };
+        if let Some(exchange) = self.find_exchange(generation) {
+            exchange.answer_request(source, &request, &mut reply);
+        }
+        if reply.summary.is_some() || !reply.referrals.is_empty() {
+            context.send_control(source, &Control::LogReply(Box::new(reply)));
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, source: SocketAddr, reply: LogReply) {
+        if let Some(exchange) = self.find_exchange(reply.generation) {
+            exchange.handle_reply(context, source, reply);
+        }
     }
 
     pub fn remove_client(&mut self, client: ClientKey) {
-        if let Some(pending) = &mut self.pending {
+        if let Some(pending) = self.get_pending_mut() {
             pending.clients.remove(&client);
         }
     }
 
+    /// Exchanges the log of the present `generation`, once that has had no working ring since `available_at` for long enough.
+    #[inline]
+    pub fn poll_current_stream(
+        &mut self,
+        context: &mut Context,
+        generation: u64,
+        delivery: &Delivery,
+        available_at: Time,
+    ) {
+        // Other timers wake a daemon without a working ring.
+        if context.now - available_at < get_recovery_delay(context) || !delivery.has_seen_quorum || delivery.has_failed
+        {
+            self.current = None;
+            return;
+        }
+        let is_outdated =
+            |exchange: &LogExchange| exchange.is_round_due(context.now) && !delivery.is_exported_in(&exchange.log);
+        if self.current.as_deref().is_none_or(is_outdated) {
+            self.current = Some(Box::new(self.take_exchange(context, generation, delivery)));
+        }
+        self.current.iter_mut().for_each(|exchange| exchange.poll_requests(context));
+    }
+
     /// The clients wait one timeout for the next generation, and with `has_next_generation` one more for its cut.
-    pub fn poll_deadline(&mut self, context: &mut Context, has_next_generation: bool) {
-        let Some(pending) = &self.pending else { return };
+    pub fn poll_ended_stream(&mut self, context: &mut Context, has_next_generation: bool) {
+        let Some(ended) = &mut self.ended else { return };
         let timeout = context.get_duration(Timeouts::TAIL_WAIT).min(context.get_absence_limit());
-        let deadline = pending.started_at + if has_next_generation { 2 * timeout } else { timeout };
-        if context.check_deadline(context.now + (deadline - context.get_real_time())) {
+        let (ended_at, lifetime) = (ended.ended_at, LOG_LIFETIME_FACTOR * context.get_absence_limit());
+        let has_elapsed = |context: &mut Context, duration| {
+            context.check_deadline(context.now + (ended_at + duration - context.get_real_time()))
+        };
+        if !has_elapsed(context, 2 * timeout) {
+            ended.exchange.poll_requests(context);
+        }
+        if ended.pending.is_some()
+            && (ended.poll_cut(context)
+                || has_elapsed(context, if has_next_generation { 2 * timeout } else { timeout }))
+        {
+            if ended.exchange.is_enabled() {
+                ended.exchange.log.replace_outdated_cut();
+                ended.exchange.log.record_timeout();
+            }
             self.end_clients(context.output);
+        }
+        if has_elapsed(context, lifetime) {
+            self.ended = None;
         }
     }
 
-    /// Gives each waiting client its notice.
+    /// Gives each waiting client its tail, as far as that is final, and its notice.
     pub fn end_clients(&mut self, output: &mut dyn Output) {
-        for client in self.pending.take().into_iter().flat_map(|pending| pending.clients) {
-            output.end_client(client, NoticeReason::NoQuorum);
+        if let Some(ended) = &mut self.ended
+            && let Some(mut pending) = ended.pending.take()
+        {
+            pending.deliver_messages(output, &ended.exchange.log);
+            pending.clients.into_iter().for_each(|client| output.end_client(client, NoticeReason::NoQuorum));
         }
         if let TailVote::StreamEnd(end) = &mut self.vote {
             end.has_recipients = false;
         }
     }
+
+    /// Ends the exchange for a generation that has continued.
+    pub fn discard_ended_stream(&mut self, output: &mut dyn Output) {
+        self.end_clients(output);
+        self.ended = None;
+    }
 }
 
-impl PendingTail {
-    /// After another change than that of `cut`, this daemon would disagree on the discarded messages.
-    fn holds_cut(&self, cut: TailCut) -> bool {
-        let has_same_change = self.held.change_position == cut.prefix.change_position;
-        self.generation == cut.generation && has_same_change && self.held.id >= cut.prefix.id
+impl EndedStream {
+    /// Returns whether the log has the cut, or the other survivors have had the time to supply or to replace that.
+    fn poll_cut(&mut self, context: &mut Context) -> bool {
+        let Self { exchange, pending: Some(pending), .. } = self else { return false };
+        if exchange.log.summary.cut.is_none() {
+            return false;
+        }
+        let progress_at = exchange.progress_at.max(*pending.cut_at.get_or_insert(context.now));
+        exchange.log.find_deliverable_cut().is_some()
+            || !exchange.is_enabled()
+            || context.check_deadline(progress_at + get_recovery_delay(context))
     }
+}
 
-    fn deliver_messages(&self, output: &mut dyn Output, last_id: u64) {
+impl PendingClients {
+    fn deliver_messages(&mut self, output: &mut dyn Output, log: &TailLog) {
+        let (Some(end), Some(client_table)) = (log.select_tail_end(), &mut self.client_table) else { return };
+        let messages = self.delivery.route_tail_messages(client_table, log.iterate_messages(end), &self.clients);
         let mut marked_clients = BTreeSet::new();
-        for message in self.messages.iter().take_while(|message| message.id <= last_id) {
-            for &client in message.recipients.iter().filter(|client| self.clients.contains(client)) {
+        for message in messages.unwrap_or_default() {
+            for client in message.recipients {
                 if marked_clients.insert(client) {
                     output.deliver_frame(client, &TAIL_MARKER);
                 }

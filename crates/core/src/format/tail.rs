@@ -7,11 +7,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::DaemonSet;
 
+/// From this protocol version, survivors exchange their logs, and the sequencer confirms each change.
+pub(crate) const TAIL_EXCHANGE_VERSION: u8 = 9;
+
 /// The safe messages up to `id`, without those that the changes up to `change_position` have discarded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SafePrefix {
     pub id: u64,
     pub change_position: u64,
+}
+
+impl SafePrefix {
+    /// Whether this prefix has the last payload and the last change of `other`.
+    pub fn includes_prefix(self, other: Self) -> bool {
+        self.id >= other.id && self.change_position >= other.change_position
+    }
 }
 
 /// The active daemons, by their indexes in the host list with `hosts_digest`.
@@ -21,13 +31,14 @@ pub(crate) struct ActiveHosts {
     pub indexes: DaemonSet,
 }
 
-/// Precedes the views of a change in every stream. A new daemon gets one for the last change.
+/// Precedes the views of a change in every stream. A new daemon gets one for the last change, and every daemon gets it
+/// again as a *confirmation*, once all active ones have acknowledged it, if it leaves a daemon inactive.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct MembershipChange {
     pub change_position: u64,
     /// `None` if the change leaves no quorum, so that no release follows it.
     pub active_hosts: Option<ActiveHosts>,
-    /// Ends with the last release.
+    /// Ends with the last release. Every active daemon has acknowledged its change.
     pub released: SafePrefix,
     /// The unreleased messages of the daemons that the change removes. Ascending.
     pub discarded_ids: Vec<u64>,

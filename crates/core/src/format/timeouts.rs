@@ -195,6 +195,8 @@ impl Timeouts {
     /// After this silence of its upstream, a daemon asks other replicas for its last committed items, at this interval.
     pub const ITEM_RECOVERY_DELAY: Timeout = Timeout::from_millis(1000);
     pub const ITEM_RECOVERY_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// Between the rounds in which such a daemon compares its last safe messages with those of the others.
+    pub const TAIL_EXCHANGE_INTERVAL: Timeout = Timeout::from_millis(200);
     /// How long a generation collects votes on the previous one's tail. The survivors' timeouts differ by less.
     pub const TAIL_VOTE_WAIT: Timeout = Timeout::from_millis(1000);
     /// How long a notice waits for that generation, and how much longer for its cut.

@@ -185,6 +185,8 @@ impl Lifecycle {
                 }
                 self.phase = NodeState::Participating(Box::new(participant));
             }
+            (Control::LogRequest(request), _) => self.clients.tail.handle_request(context, source, request),
+            (Control::LogReply(reply), _) => self.clients.tail.handle_reply(context, source, *reply),
             (Control::QueueProbe(probe), _) => context.handle_queue_probe(source, probe),
             (Control::LimitProbe { tag, .. }, _) => context.send_control(source, &Control::LimitReply(tag)),
             (Control::LimitReply(tag), _) => context.handle_limit_reply(source, tag),
@@ -276,14 +278,18 @@ impl Lifecycle {
     /// No cut is decided for a generation that has continued, and a stop does not wait for one.
     #[inline]
     fn poll_tail(&mut self, context: &mut Context) {
-        let Some(generation) = self.clients.tail.get_pending_generation() else { return };
-        let participant = self.get_participant();
-        let has_continued = participant.is_some_and(|each| each.generation == generation && each.has_quorum());
-        let has_next_generation = participant.is_some_and(|each| each.generation != generation);
-        if has_continued || self.stop.is_some() {
-            self.clients.tail.end_clients(context.output);
+        let tail = &mut self.clients.tail;
+        let mut participant = None;
+        if let NodeState::Participating(current) = &self.phase {
+            tail.poll_current_stream(context, current.generation, &current.delivery, self.available_at);
+            participant = Some(current);
         }
-        self.clients.tail.poll_deadline(context, has_next_generation);
+        let Some(generation) = tail.get_ended_generation() else { return };
+        let has_continued = participant.is_some_and(|each| each.generation == generation && each.has_quorum());
+        if has_continued || self.stop.is_some() {
+            tail.discard_ended_stream(context.output);
+        }
+        tail.poll_ended_stream(context, participant.is_some_and(|each| each.generation != generation));
     }
 
     /// Clients stay connected if the generation has seen none of their requests.

@@ -369,8 +369,12 @@ impl Node {
     }
 
     /// Returns the longest lease that the cluster allows. The caller submits no claim or renewal with a longer one.
+    ///
+    /// There is no limit before the first quorum of a generation: every connection then waits for its tail and its notice,
+    /// which discards its requests.
     pub fn get_max_lease(&self) -> Duration {
-        self.lifecycle.get_participant().map_or(Duration::ZERO, |participant| participant.delivery.max_lease)
+        let participant = self.lifecycle.get_participant().filter(|participant| participant.delivery.has_seen_quorum);
+        participant.map_or(Duration::MAX, |participant| participant.delivery.max_lease)
     }
 
     /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.

@@ -25,7 +25,7 @@ use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
 use crate::format::record::RecordType;
 use crate::format::routing::Route;
-use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix};
+use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix, TAIL_EXCHANGE_VERSION};
 
 #[derive(Serialize, Deserialize)]
 struct UnreleasedMessage {
@@ -177,6 +177,7 @@ impl Sequencer {
     }
 
     fn emit_safe_payload(&mut self, origin: Slot, connection_id: u64, body: Bytes, is_detached: bool) {
+        self.confirm_membership_change();
         let id = self.position + 1;
         debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
         let skipped_daemons = self.select_skipped_daemons(&body);
@@ -255,6 +256,21 @@ impl Sequencer {
         self.emit_cluster_item(self.describe_membership_change(Vec::new()), Some(slot));
     }
 
+    /// Tells every daemon that all active ones have the last change. A survivor then recognizes a cut without that change
+    /// as that of inactive daemons. Call it only for a safe message, because there is no tail otherwise.
+    fn confirm_membership_change(&mut self) {
+        let SafeMessages { change_position, has_stated_quorum, released, .. } = self.safe;
+        if (released.change_position + 1..=self.acked_floor).contains(&change_position)
+            && has_stated_quorum
+            && (!self.suspended_daemons.is_empty()
+                || self.removals.back().is_some_and(|removal| removal.position >= released.change_position))
+            && self.get_settings().protocol_version >= TAIL_EXCHANGE_VERSION
+        {
+            self.safe.released.change_position = change_position;
+            self.emit_cluster_item(self.describe_membership_change(Vec::new()), None);
+        }
+    }
+
     fn describe_membership_change(&self, discarded_ids: Vec<u64>) -> ClusterItem {
         let daemons = self.iterate_active_daemons().filter(|&(slot, _)| self.all_daemons.contains(slot));
         let indexes = daemons.filter_map(|(_, daemon)| self.hosts.find_index(&daemon.identity.name)).collect();
@@ -299,6 +315,9 @@ impl Sequencer {
     }
 
     pub(super) fn release_safe_messages(&mut self) {
+        if !self.safe.unreleased.is_empty() {
+            self.confirm_membership_change();
+        }
         self.confirm_safe_messages();
         if !self.has_release_awaiting_round() {
             self.release_safe_messages_through(self.acked_floor);

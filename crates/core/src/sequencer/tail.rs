@@ -9,6 +9,7 @@
 //!
 //! Invariant: all generations commit the same cut, because a daemon accepts only one, and states it in later votes.
 //! That cut includes every release: the voters acknowledge nothing further, and one of them was active at the release.
+//! If that one has restarted, the cut can be outdated, and the active survivors [replace](crate::clients::tail::TailLog) it.
 //! `crates/model` checks both. See `journal/bug-109-survivors-differ.md`.
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use super::Sequencer;
 use crate::base::daemon_set::Slot;
 use crate::format::host_list::HostList;
 use crate::format::item::ClusterItem;
-use crate::format::tail::{SafePrefix, StreamEnd, TailCut, TailVote};
+use crate::format::tail::{SafePrefix, StreamEnd, TAIL_EXCHANGE_VERSION, TailCut, TailVote};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) enum TailDecision {
@@ -33,7 +34,7 @@ pub(crate) enum TailDecision {
 }
 
 /// Returns the longest prefix that all active daemons among `votes` hold, or the last known release if that is later.
-fn compute_prefix(hosts: &HostList, votes: &[(&str, &StreamEnd)]) -> Option<SafePrefix> {
+fn compute_prefix(hosts: &HostList, votes: &[(&str, &StreamEnd)], protocol_version: u8) -> Option<SafePrefix> {
     let (_, latest) = votes.iter().max_by_key(|(_, end)| end.held.change_position)?;
     let released = votes.iter().map(|(_, end)| end.released).max()?;
     // A ring that is cut off suspends the majority, which must not lack what only the ring holds.
@@ -49,7 +50,12 @@ fn compute_prefix(hosts: &HostList, votes: &[(&str, &StreamEnd)]) -> Option<Safe
         // An active daemon lacks the last change, so no release has followed that.
         is_known_as_active(name).then(SafePrefix::default)
     });
-    Some(held_prefixes.min().filter(|held| held.id > released.id).unwrap_or(released))
+    let lowest_prefix = held_prefixes.min();
+    if protocol_version < TAIL_EXCHANGE_VERSION {
+        return Some(lowest_prefix.filter(|held| held.id > released.id).unwrap_or(released));
+    }
+    // Suspended daemons can lack any release, so their cut is empty, which every active daemon recognizes as outdated.
+    Some(lowest_prefix.map_or(SafePrefix::default(), |held| held.max(released)))
 }
 
 impl Sequencer {
@@ -111,7 +117,8 @@ impl Sequencer {
             TailVote::StreamEnd(end) if end.generation == generation => Some((daemon.identity.name.as_str(), end)),
             _ => None,
         });
-        Some(TailCut { generation, prefix: compute_prefix(&self.hosts, &Vec::from_iter(votes))? })
+        let prefix = compute_prefix(&self.hosts, &Vec::from_iter(votes), self.get_settings().protocol_version)?;
+        Some(TailCut { generation, prefix })
     }
 
     /// Counts only the daemons that have acknowledged `position`.

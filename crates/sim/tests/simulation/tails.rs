@@ -1,11 +1,13 @@
 //! After the loss of the whole ring, the survivors deliver the same safe messages behind a marker. Bug 109.
 
+mod exchange;
+
 use std::ops::Range;
 
 use ordercast_core::Time;
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    ConnectionIndex, Fault, FaultId, Filter, HostIndex, LinkRule, Report, Simulation, TraceLevel, Trigger,
+    ConnectionIndex, Fault, FaultId, Filter, HostIndex, LinkRule, Parameters, Report, Simulation, TraceLevel, Trigger,
     run_ring_loss,
 };
 use ordercast_wire::request::Service;
@@ -25,11 +27,16 @@ struct Setup {
 
 impl Setup {
     fn new() -> Self {
+        Self::with_parameters(|_| {})
+    }
+
+    fn with_parameters(configure: impl FnOnce(&mut Parameters)) -> Self {
         let mut parameters = build_parameters(9);
         parameters.settings.ring_size = 3;
         parameters.settings.commit_copies = 2;
         parameters.settings.removal_timeout = 4 * SECOND;
         parameters.tuning.replica_count = Some(3);
+        configure(&mut parameters);
         let mut simulation = Simulation::form_cluster(parameters);
         let cluster = &mut simulation.cluster;
         let (start, ring, leaves) =
@@ -118,7 +125,7 @@ fn client_without_the_capability_gets_only_its_notice() {
 }
 
 #[test]
-fn survivors_without_a_majority_give_only_their_notices() {
+fn survivors_without_a_majority_deliver_no_unreleased_message() {
     let mut setup = start_with_held_message();
     setup.crash_ring();
     setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.leaves[..2].to_vec()));
@@ -136,6 +143,19 @@ fn client_that_closes_during_the_vote_leaves_its_key_to_a_new_connection() {
     setup.simulation.run_for(3 * SECOND);
     assert!(setup.simulation.cluster.is_open(successor));
     assert_eq!(setup.finish_run(), (vec![1, 0, 1, 1, 1, 1], 5));
+}
+
+/// Bug 2715. The daemon compares each claim with this limit.
+#[test]
+fn daemon_denies_no_valid_lease_while_a_client_waits_for_its_tail() {
+    let mut setup = start_with_held_message();
+    let (host, lease) = (setup.leaves[1], setup.simulation.cluster.parameters.tuning.max_lease);
+    setup.crash_ring();
+    while setup.simulation.cluster.is_open(setup.clients[1]) {
+        assert!(setup.simulation.cluster.get_node(host).unwrap().get_max_lease() >= lease);
+        setup.simulation.run_for(MILLISECOND);
+    }
+    assert_eq!(setup.finish_run(), (vec![1; 6], 6));
 }
 
 /// The suspended leaf does not know of its suspension, and holds less than the ring has released.

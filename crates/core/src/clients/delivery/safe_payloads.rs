@@ -1,13 +1,17 @@
 //! The payloads of safe messages that this daemon holds until their release, and what its vote on the
 //! [tail](crate::format::tail) states about them. Releases are in the order of the ids.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::write_frame;
+use ordercast_wire::lease::GROUP_SUFFIX;
 
+use crate::clients::tail::TailLog;
 use crate::format::datagram::Malformed;
+use crate::format::messages::tail_exchange::LogSummary;
+use crate::format::routing::Route;
 use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix, StreamEnd};
 
 /// The capacity that the frame buffer keeps when a small message follows a large one.
@@ -21,6 +25,20 @@ pub(super) fn write_event(frame_type: u8, position: u64, body: &[u8], frame: &mu
         frame.extend_from_slice(&position.to_le_bytes());
         frame.extend_from_slice(body);
     });
+}
+
+/// The sequencer discards such a claim without an item, and no term may start after the generation's end.
+fn is_election_message(body: &[u8]) -> bool {
+    Route::decode(body).is_ok_and(|route| {
+        route.count_groups() == 1 && route.iterate_names().all(|name| name.ends_with(GROUP_SUFFIX.as_bytes()))
+    })
+}
+
+/// A message that the removal of its origin has discarded.
+struct Discard {
+    id: u64,
+    change_position: u64,
+    body: Option<Vec<u8>>,
 }
 
 /// Its offsets are in the sequence of all bodies.
@@ -40,8 +58,12 @@ pub(super) struct SafePayloads {
     index: VecDeque<StoredPayload>,
     /// Ends with the last payload, and has the last change.
     held: SafePrefix,
-    /// Ends with the last release that an item has stated.
+    /// Ends with the last release that an item has stated or implied.
     released: SafePrefix,
+    /// Those of the changes after that of `released`, which a cut can precede. The origins' send buffers bound them.
+    discards: Vec<Discard>,
+    /// The item of the admission repeats this change without its discards.
+    first_change_position: Option<u64>,
     active_hosts: Option<ActiveHosts>,
     /// As of the last change.
     is_suspended: bool,
@@ -51,6 +73,9 @@ impl SafePayloads {
     /// Only daemons with a recipient get a release. The others free a payload once `oldest_id` has passed it.
     #[inline]
     pub fn store_payload(&mut self, id: u64, oldest_id: u64, body: &[u8]) {
+        let freed_payloads = self.iterate_bodies().take_while(|&(id, _)| id < oldest_id);
+        let releases = freed_payloads.filter(|&(id, body)| id > self.released.id && !is_election_message(body));
+        self.record_release(releases.last().map_or(0, |(id, _)| id));
         self.discard_before(oldest_id);
         let start = self.discarded_bytes + self.bodies.get_size() as u64;
         self.bodies.get_tail().extend_from_slice(body);
@@ -89,12 +114,31 @@ impl SafePayloads {
         self.held = SafePrefix { id: self.held.id.max(change.released.id), change_position: change.change_position };
         self.released = change.released;
         self.active_hosts = change.active_hosts;
-        self.index.retain(|payload| change.discarded_ids.binary_search(&payload.id).is_err());
+        self.first_change_position.get_or_insert(change.change_position);
+        self.discards.retain(|discard| discard.change_position > change.released.change_position);
+        let is_discarded = |id: u64| change.discarded_ids.binary_search(&id).is_ok();
+        let bodies = self.iterate_bodies().filter(|&(id, _)| is_discarded(id));
+        let mut bodies = BTreeMap::from_iter(bodies.map(|(id, body)| (id, body.to_vec())));
+        let build_discard = |&id| Discard { id, change_position: change.change_position, body: bodies.remove(&id) };
+        self.discards.extend(change.discarded_ids.iter().map(build_discard));
+        self.index.retain(|payload| !is_discarded(payload.id));
     }
 
-    /// Iterates over the ids and bodies that follow the last known release.
-    pub fn iterate_unreleased_bodies(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        self.iterate_bodies().filter(|&(id, _)| id > self.released.id)
+    pub fn summarize_log(&self) -> LogSummary {
+        let Self { held, released, is_suspended, .. } = *self;
+        let change_position = released.change_position.max(self.first_change_position.unwrap_or(0));
+        let floor = SafePrefix { change_position, ..released };
+        let has_quorum = self.active_hosts.is_some();
+        LogSummary { floor, held, released, has_quorum, is_suspended, ..LogSummary::default() }
+    }
+
+    /// Copies what follows the last known release.
+    pub fn export_log(&self) -> TailLog {
+        let discarded_bodies = self.discards.iter().filter_map(|each| Some((each.id, each.body.as_deref()?)));
+        let bodies = self.iterate_bodies().chain(discarded_bodies);
+        let bodies = bodies.filter(|&(id, body)| id > self.released.id && !is_election_message(body));
+        let discards = self.discards.iter().map(|discard| (discard.id, discard.change_position)).collect();
+        TailLog::new(self.summarize_log(), bodies.map(|(id, body)| (id, body.to_vec())).collect(), discards)
     }
 
     pub fn describe_end(&self, generation: u64) -> StreamEnd {

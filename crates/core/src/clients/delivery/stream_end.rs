@@ -1,52 +1,87 @@
 //! Turns the end of a daemon's stream into its vote on the [tail](crate::format::tail), and the messages for that.
 
-use ordercast_wire::lease::GROUP_SUFFIX;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
 use smallvec::SmallVec;
 
 use super::{Delivery, ItemError, write_verified_message};
-use crate::Output;
+use crate::ClientKey;
 use crate::clients::submission::ClientTable;
-use crate::clients::tail::HeldMessage;
+use crate::clients::tail::{HeldMessage, TailLog};
 use crate::format::routing::Route;
+use crate::format::tail::{TAIL_EXCHANGE_VERSION, TailVote};
 use crate::transport::context::Context;
 
 /// A message of the tail has this plus its id as its position, because no survivor need know that of its release.
 const TAIL_POSITION_OFFSET: u64 = 1 << 52;
 
-/// The sequencer discards such a claim without an item, and no term may start after the generation's end.
-fn is_election_message(route: Route) -> bool {
-    route.count_groups() == 1 && route.iterate_names().all(|name| name.ends_with(GROUP_SUFFIX.as_bytes()))
-}
-
 impl Delivery {
     /// Ends the stream of `generation` for good. With `is_lost`, the clients that can have a tail wait for its cut.
     /// Otherwise the generation continues without this daemon.
     pub fn end_stream(&mut self, context: &mut Context, clients: &mut ClientTable, generation: u64, is_lost: bool) {
-        let is_intact = !self.has_failed && self.position == self.get_consumed_position();
-        let messages = if is_lost { self.list_held_messages(context.output, clients).ok() } else { Some(Vec::new()) };
-        match messages.filter(|_| is_intact) {
-            Some(messages) => clients.tail.begin_vote(context, self.safe_payloads.describe_end(generation), messages),
-            None => clients.tail.abstain_from_vote(context.output),
+        let end = self.safe_payloads.describe_end(generation);
+        if self.has_failed || self.position != self.get_consumed_position() {
+            return clients.tail.replace_vote(context.output, TailVote::Abstention);
+        } else if !is_lost {
+            return clients.tail.replace_vote(context.output, TailVote::StreamEnd(end));
+        }
+        let exchange = clients.tail.take_exchange(context, generation, self);
+        let is_eligible =
+            |&client: &ClientKey| context.output.accepts_tail(client) && !clients.subscribers.is_replaying(client);
+        let eligible_clients = clients.iterate_clients().map(|(client, _)| client).filter(is_eligible).collect();
+        match self.route_tail_messages(clients, exchange.log.iterate_candidates(), &eligible_clients) {
+            Ok(messages) => {
+                let recipients = messages.into_iter().flat_map(|message| message.recipients).collect();
+                let delivery = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
+                clients.tail.begin_vote(context, end, exchange, (recipients, delivery))
+            }
+            Err(_) => clients.tail.replace_vote(context.output, TailVote::Abstention),
         }
     }
 
-    fn list_held_messages(
+    /// Returns those of `messages` that are for any of `eligible_clients`.
+    pub fn route_tail_messages<'a>(
         &mut self,
-        output: &dyn Output,
         clients: &mut ClientTable,
+        messages: impl Iterator<Item = (u64, &'a [u8])>,
+        eligible_clients: &BTreeSet<ClientKey>,
     ) -> Result<Vec<HeldMessage>, ItemError> {
-        let mut messages = Vec::new();
-        for (id, body) in self.safe_payloads.iterate_unreleased_bodies() {
-            let route = Route::decode(body)?;
+        let mut held_messages = Vec::new();
+        for (id, body) in messages {
             let mut recipients = SmallVec::new();
-            self.groups.select_recipients(clients, route, &mut recipients);
-            recipients.retain(|client| output.accepts_tail(*client) && !clients.subscribers.is_replaying(*client));
-            if !recipients.is_empty() && !is_election_message(route) {
+            self.groups.select_recipients(clients, Route::decode(body)?, &mut recipients);
+            recipients.retain(|client| eligible_clients.contains(client));
+            if !recipients.is_empty() {
                 let mut frame = Vec::new();
                 write_verified_message(TAIL_POSITION_OFFSET + id, body, &mut frame)?;
-                messages.push(HeldMessage { id, frame, recipients: recipients.into_vec() });
+                held_messages.push(HeldMessage { frame, recipients: recipients.into_vec() });
             }
         }
-        Ok(messages)
+        Ok(held_messages)
+    }
+
+    pub fn export_tail_log(&self) -> TailLog {
+        self.safe_payloads.export_log()
+    }
+
+    /// Whether the stream has had no payload, change or release since the export of `log`.
+    pub fn is_exported_in(&self, log: &TailLog) -> bool {
+        self.safe_payloads.summarize_log() == log.exported_summary
+    }
+
+    /// Returns the other hosts and replicas, in an order that starts elsewhere on each daemon. It is `None` if those can
+    /// lack the exchange.
+    pub fn list_tail_peers(&self, context: &Context) -> Option<Vec<SocketAddr>> {
+        if self.settings.state.current.protocol_version < TAIL_EXCHANGE_VERSION {
+            return None;
+        }
+        let replicas = self.ring.iter().flat_map(|ring| &ring.members).chain(&self.followers);
+        let hosts = context.config.hosts.iter().filter_map(|host| host.address);
+        let addresses = BTreeSet::from_iter(replicas.map(|&(_, address)| address).chain(hosts));
+        let mut peers = Vec::from_iter(addresses.into_iter().filter(|&address| address != context.config.address));
+        let first_index = peers.partition_point(|&address| address < context.config.address);
+        peers.rotate_left(first_index);
+        Some(peers)
     }
 }

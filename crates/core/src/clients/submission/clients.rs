@@ -723,7 +723,7 @@ impl ClientTable {
             .for_each(|(client, _)| output.end_client(client, self.subscribers.select_notice(client, reason)));
         let discarded_request_count =
             self.discarded_request_count + self.count_unconfirmed_requests() - self.count_costless_records();
-        *self = Self {
+        let next_table = Self {
             id_count: self.id_count,
             discarded_request_count,
             is_stopping: self.is_stopping,
@@ -732,5 +732,7 @@ impl ClientTable {
             tail: std::mem::take(&mut self.tail),
             ..Self::new(self.first_id, self.origin.next_seq)
         };
+        let previous_table = std::mem::replace(self, next_table);
+        self.tail.keep_client_table(previous_table);
     }
 }

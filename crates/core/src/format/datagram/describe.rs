@@ -60,6 +60,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::LatenessReport { .. } | Control::CpuReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
         Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",
+        Control::LogRequest(_) | Control::LogReply(_) => "TailLog",
         Control::PromotionCheck(_) => "Offer",
         Control::Witness(request) => get_reformation_kind(&request.message),
         Control::Ring { message, .. } => match message {

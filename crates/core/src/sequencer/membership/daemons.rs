@@ -18,7 +18,7 @@ use crate::sequencer::{Change, Feed, Sequencer};
 pub(in crate::sequencer) struct Removal {
     name: String,
     failure_domain: String,
-    position: u64,
+    pub(in crate::sequencer) position: u64,
     /// See [`Daemon::is_host_list_checked`].
     is_host_list_checked: bool,
     /// See [`Daemon::get_bound_connection_id`].

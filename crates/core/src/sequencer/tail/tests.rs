@@ -60,7 +60,11 @@ fn lagging_vote_lowers_the_cut_to_the_last_release_only_if_its_daemon_is_active(
     let (latest, lagging) = (build_end((30, 20), (10, 5)), build_end((15, 5), (0, 0)));
     for (lagging_name, expected_prefix) in [("daemon1", latest.released), ("daemon3", latest.held)] {
         let votes = [("daemon0", &latest), (lagging_name, &lagging)];
-        assert_eq!(compute_prefix(&build_hosts(), &votes), Some(expected_prefix), "{lagging_name}");
+        assert_eq!(
+            compute_prefix(&build_hosts(), &votes, TAIL_EXCHANGE_VERSION),
+            Some(expected_prefix),
+            "{lagging_name}"
+        );
     }
 }
 
