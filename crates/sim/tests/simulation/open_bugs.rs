@@ -164,23 +164,9 @@ fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
     run_seed(7_300_007_446, TraceLevel::Off);
 }
 
-/// Bug 2470. Two daemons each have two long replays at different positions.
-#[test]
-#[should_panic(expected = "timed out waiting until every request is ordered")]
-fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
-    run_seed(7_300_005_270, TraceLevel::Off);
-}
-
 /// Bug 2481. A daemon with a slow CPU is suspended, and then stopped.
 #[test]
 #[should_panic(expected = "but its daemon returned within removal_timeout")]
 fn slow_daemon_that_stops_during_its_suspension_keeps_its_clients() {
     run_seed(8_400_007_952, TraceLevel::Off);
-}
-
-/// Bug 2483. A ring member's link is slow, and its token is delayed for seconds.
-#[test]
-#[should_panic(expected = "timed out waiting until every request is ordered")]
-fn requests_are_ordered_soon_after_a_slow_link_and_a_slow_token() {
-    run_seed(8_400_001_462, TraceLevel::Off);
 }

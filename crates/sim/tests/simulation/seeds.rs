@@ -94,3 +94,15 @@ fn seed_with_a_slow_cpu_removes_no_daemon() {
 fn join_of_a_subscriber_takes_effect_after_a_new_generation() {
     run_seeds([8_400_008_603]);
 }
+
+/// Bug 2470. Two daemons each have two long replays at different positions.
+#[test]
+fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
+    run_seeds([7_300_005_270]);
+}
+
+/// Bug 2483. A ring member's link is slow, and its token is delayed for seconds.
+#[test]
+fn requests_are_ordered_soon_after_a_slow_link_and_a_slow_token() {
+    run_seeds([8_400_001_462]);
+}
