@@ -20,3 +20,7 @@ SAMPLES = [
     for page in PAGES
     for match in re.findall(r"^```(\w*) ?(\w*)\n(.*?)^```$", page.read_text(), re.DOTALL | re.MULTILINE)
 ]
+
+
+def list_samples(runner_name: str) -> list[Sample]:
+    return [sample for sample in SAMPLES if sample.runner_name == runner_name]
