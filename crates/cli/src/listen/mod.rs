@@ -1,6 +1,7 @@
 //! `ordercast listen`.
 
 mod printer;
+mod signals;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -59,6 +60,7 @@ fn parse_shard(text: &str) -> Result<(u32, u32), &'static str> {
 }
 
 pub fn run_listen(args: ListenArgs) -> anyhow::Result<()> {
+    signals::defer_signals_during_writes()?;
     let start = args.after.map_or(if args.oldest { Start::Oldest } else { Start::Now }, Start::After);
     let (shard_index, shard_count) = args.shard.unwrap_or((0, 1));
     let prefixes = args.prefixes.iter().map(|prefix| Prefix::new(prefix).with_shard(shard_index, shard_count).into());

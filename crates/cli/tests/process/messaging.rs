@@ -1,5 +1,7 @@
 //! `send` and `listen`.
 
+mod signals;
+
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
