@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ordercast_daemon::config::RingSize;
 
 use super::{ClusterOptions, LocalCluster, format_daemon_name};
@@ -60,7 +60,12 @@ pub struct ClusterArgs {
 pub fn run_cluster(args: ClusterArgs) -> Result<ExitCode> {
     install_signal_handlers()?;
     let mut cluster = LocalCluster::start(args.daemon.create_options(args.directory, args.daemons)?)?;
-    let formation_ms = cluster.wait_until_formed(FORMATION_TIMEOUT)?.as_millis();
+    cluster.wait_until_formed(FORMATION_TIMEOUT)?;
+    // Nothing is ordered until a majority of the admitted daemons counts for quorum.
+    cluster
+        .wait_for_status(Vec::from_iter(0..args.daemons), FORMATION_TIMEOUT, |status| status.voter_wait_ms == 0)
+        .context("a daemon does not count for quorum")?;
+    let formation_ms = cluster.start_time.elapsed().as_millis();
     let socket_path = cluster.get_socket_path(0);
     writeln!(
         io::stdout(),

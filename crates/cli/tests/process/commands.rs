@@ -90,6 +90,19 @@ fn cluster_outlives_one_daemon_and_stops_the_others_when_interrupted() {
 }
 
 #[test]
+fn cluster_is_ready_only_once_every_daemon_counts_for_quorum() {
+    let directory = TempDir::new().unwrap();
+    let mut cluster =
+        Process::start(build_command(&["cluster", "--daemons", "3", "--directory"]).arg(directory.path()));
+    cluster.wait_for_lines(1);
+    let get_socket_path = |number| directory.path().join(format!("daemon-{number}.sock"));
+    let waits_ms = [1, 2, 3].map(|number| query_json_status(&get_socket_path(number))["voter_wait_ms"].clone());
+    cluster.send_signal(Signal::SIGINT);
+    cluster.wait_for_exit().expect_success();
+    assert_eq!(waits_ms, [0, 0, 0]);
+}
+
+#[test]
 fn keygen_creates_a_private_file_and_never_overwrites_one() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("cluster.key");
