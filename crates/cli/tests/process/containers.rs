@@ -39,6 +39,22 @@ fn stop_signal_ends_a_starting_daemon_that_is_process_1() {
 }
 
 #[test]
+fn error_for_a_public_key_file_advises_chmod_only_on_a_writable_volume() {
+    if !build_init_command(&["--mount", "true"]).output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped a test that needs user and mount namespaces");
+    }
+    let directory = TempDir::new().unwrap();
+    fs::create_dir(directory.path().join("volume")).unwrap();
+    fs::write(directory.path().join("ordercast.toml"), "key_file = 'volume/key'\nhosts = ['127.0.0.1']").unwrap();
+    let script = "mount -t tmpfs tmpfs volume; \"$0\" keygen volume/key; chmod 644 volume/key
+        mount -o remount,bind,$1 volume; \"$0\" check-config ordercast.toml";
+    for (option, expected_advice) in [("rw", "; run chmod 600"), ("ro", "; its volume is read-only")] {
+        let mut command = build_init_command(&["--mount", "sh", "-ec", script, EXECUTABLE, option]);
+        run_command(command.current_dir(&directory), b"").expect_failure(&["mode 0644", expected_advice]);
+    }
+}
+
+#[test]
 fn daemons_wait_for_their_own_records_and_addresses() {
     let Some(mut cluster) = RoutedCluster::create("") else { return };
     cluster.publish_records("10.0.2.102 h2\n");

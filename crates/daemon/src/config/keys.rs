@@ -7,6 +7,7 @@ use std::path::Path;
 use std::{env, fmt, iter};
 
 use anyhow::{Context, ensure};
+use nix::sys::statvfs::{FsFlags, fstatvfs};
 use ring::hmac;
 use tempfile::NamedTempFile;
 
@@ -90,10 +91,17 @@ pub(super) fn read_key_file(path: &Path) -> anyhow::Result<Vec<ClusterKey>> {
     read_keys(File::open(path)?)
 }
 
+fn describe_mode_change(file: &File) -> &'static str {
+    match fstatvfs(file).is_ok_and(|file_system| file_system.flags().contains(FsFlags::ST_RDONLY)) {
+        true => "its volume is read-only, so set mode 0400 or 0440 at the source, as with defaultMode in Kubernetes",
+        false => "run chmod 600 on it",
+    }
+}
+
 /// Returns at least one key. No error message contains key material.
 fn read_keys(file: File) -> anyhow::Result<Vec<ClusterKey>> {
     let mode = file.metadata()?.permissions().mode() & 0o777;
-    ensure!(mode & 0o027 == 0, "mode {mode:04o} gives other users access to the file; run chmod 600 on it");
+    ensure!(mode & 0o027 == 0, "mode {mode:04o} gives other users access to the file; {}", describe_mode_change(&file));
     let mut keys = Vec::new();
     for (line_number, line) in iter::zip(1.., super::read_text(file)?.replace("\r\n", "\n").split(['\n', '\r'])) {
         let digits = line.split_once('#').map_or(line, |(digits, _comment)| digits).trim();
