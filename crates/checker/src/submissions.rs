@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{NoticeReason, ViewCause};
+use ordercast_wire::limits::DAEMON_GROUP;
 
 use crate::faults::FaultIndex;
 use crate::history::{Connection, ConnectionInfo, GroupRequest, History, NEVER, SendEntry, ViewEntry, map_in_parallel};
+use crate::log::hash_name;
 use crate::memberships::{Interval, Memberships};
 use crate::violation::Findings;
 use crate::{End, FaultKind, Predicate};
@@ -109,6 +111,7 @@ impl<'a> Submissions<'a> {
             }
         }
         (send_index..sends.len()).for_each(|index| self.check_send(index));
+        views.next_if(|view| self.is_abandonment_report(view));
         if let Some(view) = views.next().filter(|_| !has_request_violation) {
             let info = self.info;
             self.findings.add_violation("P8.4", &[info.connection_id], &[], || {
@@ -116,6 +119,15 @@ impl<'a> Submissions<'a> {
             });
         }
         self.check_last_sends(changing_views.into_iter().find(|view| view.cause.is_removal() && !is_requested(view)));
+    }
+
+    /// Whether `view` is the join with which a stopping daemon reports that it abandons the connection's replay.
+    fn is_abandonment_report(&self, view: &ViewEntry) -> bool {
+        let mut faults = self.faults.list_faults(self.connection.daemon_key, self.info.open_ns..self.info.end_ns);
+        (view.cause, view.group_key) == (ViewCause::Join, hash_name(DAEMON_GROUP))
+            && self.info.end == End::Notice(NoticeReason::SlowReader)
+            && !self.connection.is_live()
+            && faults.any(|fault| fault.kind == FaultKind::Stop)
     }
 
     fn check_send(&mut self, send_index: usize) {

@@ -1,6 +1,6 @@
 //! Runs a range of seeds on several threads, and lists those that fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use ordercast_core::status::{DemotionReason, Event};
-use ordercast_sim::{Report, TraceLevel, run_eligible_non_voters, run_operations, run_ring_loss, run_seed};
+use ordercast_sim::{
+    Report, TraceLevel, ViolationKind, run_eligible_non_voters, run_history_faults, run_operations, run_ring_loss,
+    run_seed,
+};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -33,6 +36,9 @@ struct Arguments {
     /// Runs faults and operations with followers that are non-voters instead.
     #[arg(long, conflicts_with_all = ["operations", "ring_loss"])]
     non_voters: bool,
+    /// Runs faults around replays, at the limits of a scaled history, instead.
+    #[arg(long, conflicts_with_all = ["operations", "ring_loss", "non_voters"])]
+    history: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -45,6 +51,8 @@ struct Arguments {
 struct Totals {
     passed_count: u64,
     failed_seeds: Vec<u64>,
+    /// The passing seeds that have each violation of an open bug.
+    known_violations: BTreeMap<ViolationKind, Vec<u64>>,
     virtual_time: Duration,
     delivery_count: u64,
     tail_delivery_count: u64,
@@ -63,8 +71,11 @@ struct Totals {
 }
 
 impl Totals {
-    fn add_report(&mut self, report: &Report) {
+    fn add_report(&mut self, seed: u64, report: &Report) {
         self.passed_count += 1;
+        for violation in &report.known_violations {
+            self.known_violations.entry(violation.kind).or_default().push(seed);
+        }
         self.virtual_time += Duration::from_nanos(report.end_time.0);
         self.delivery_count += report.analysis.summary.delivery_count;
         self.tail_delivery_count += report.analysis.summary.tail_delivery_count;
@@ -82,6 +93,16 @@ impl Totals {
     }
 }
 
+/// Returns the first line of a panic's `message`, and each later one that starts with the name of another rule.
+fn list_violations(message: &str) -> impl Iterator<Item = &str> {
+    let mut names = BTreeSet::new();
+    let lines = message.lines().enumerate().filter(move |(index, line)| {
+        let name = line.split_once(": ").map(|(name, _)| name).filter(|name| !name.contains(' '));
+        name.is_some_and(|name| names.insert(name)) || *index == 0
+    });
+    lines.map(|(_, line)| line)
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let trace_level = arguments.trace.unwrap_or_default();
@@ -91,11 +112,13 @@ fn main() -> ExitCode {
         run_ring_loss
     } else if arguments.non_voters {
         run_eligible_non_voters
+    } else if arguments.history {
+        run_history_faults
     } else {
         run_seed
     };
     if arguments.count > 1 {
-        // Each failure gets one line, below.
+        // Each failure gets one line for each kind of violation, below.
         std::panic::set_hook(Box::new(|_| {}));
     }
     let (start, next_index, totals) = (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
@@ -108,10 +131,10 @@ fn main() -> ExitCode {
             let mut totals = totals.lock().expect("no thread panics with the lock");
             totals.slowest_run = totals.slowest_run.max((seed_start.elapsed(), seed));
             match result {
-                Ok(report) => totals.add_report(&report),
+                Ok(report) => totals.add_report(seed, &report),
                 Err(panic) => {
                     let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-                    println!("seed {seed}: {}", message.and_then(|text| text.lines().next()).unwrap_or_default());
+                    list_violations(message.unwrap_or_default()).for_each(|line| println!("seed {seed}: {line}"));
                     totals.failed_seeds.push(seed);
                 }
             }
@@ -134,6 +157,13 @@ fn main() -> ExitCode {
     );
     println!("a replica was slow in {} runs", totals.replacement_run_count);
     println!("a follower was surplus in {} runs", totals.surplus_run_count);
+    for (kind, seeds) in &totals.known_violations {
+        println!(
+            "known violation {kind:?} in {} passing seeds, such as {:?}",
+            seeds.len(),
+            &seeds[..seeds.len().min(8)]
+        );
+    }
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);
     println!("{passed_count} seeds passed and {} failed in {:.1?}", failed_seeds.len(), start.elapsed());
     if failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

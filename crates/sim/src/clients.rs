@@ -14,6 +14,7 @@ use ordercast_wire::predecessor::{OUTCOME_FRAME, Outcome};
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{JOIN_REFUSED_FRAME, TAIL_MARKER_FRAME};
 
+use crate::history_rules::Observation;
 use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
 use crate::subscriber_frames::{KeptRequest, SubscriberState};
@@ -26,6 +27,7 @@ pub type ConnectionIndex = usize;
 pub(crate) struct Connection {
     pub host: HostIndex,
     pub is_open: bool,
+    pub ended_at: Time,
     pub direct_address: String,
     /// The cost and submission time of each request without a confirmation.
     pub unconfirmed: VecDeque<(usize, Time)>,
@@ -69,10 +71,13 @@ pub(crate) struct Clients {
     pub send_delay_reports: BTreeMap<[HostIndex; 2], Duration>,
     /// By host, the last value of `Output::report_stream_lag`.
     pub stream_lag_reports: BTreeMap<HostIndex, Duration>,
+    /// What the history rules have yet to check. `None` in a run without them.
+    pub observations: Option<Vec<(ConnectionIndex, Observation)>>,
+    pub receive_budget_bytes: Option<usize>,
     /// By host and `ClientKey`. Keys are reused as soon as the node's interface permits.
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
-    generations: Vec<u64>,
+    pub generations: Vec<u64>,
     /// By the positions of requests, which the lease protects. `None` with [`Parameters::allows_lease_violation`].
     ordering_intervals: Option<OrderingIntervals>,
     confirmation_intervals: OrderingIntervals,
@@ -90,6 +95,8 @@ impl Clients {
             overflowed: Vec::new(),
             send_delay_reports: BTreeMap::new(),
             stream_lag_reports: BTreeMap::new(),
+            observations: parameters.has_history_rules().then(Vec::new),
+            receive_budget_bytes: parameters.receive_budget_bytes,
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
             ordering_intervals: (!parameters.allows_lease_violation).then(OrderingIntervals::default),
@@ -127,6 +134,7 @@ impl Clients {
         self.connections.push(Connection {
             host,
             is_open: true,
+            ended_at: Time::NEVER,
             direct_address: member.format_direct_address(),
             unconfirmed: VecDeque::new(),
             ordered: VecDeque::new(),
@@ -199,7 +207,10 @@ impl Clients {
         let record_request = if is_join { Recorder::record_join } else { Recorder::record_leave };
         record_request(&mut self.recorder, connection.handle, now.0, group);
         match node.submit_request(connection.key, request) {
-            Ok(()) => connection.unconfirmed.push_back((request.get_cost_bytes(), now)),
+            Ok(()) => {
+                connection.unconfirmed.push_back((request.get_cost_bytes(), now));
+                connection.subscriber.keep_request(|| KeptRequest::Subscription);
+            }
             Err(_) => self.recorder.record_join_refusal(connection.handle, now.0, group),
         }
     }
@@ -216,10 +227,19 @@ impl Clients {
         if end != End::Drained {
             trace!(self.trace_level, Events, now, "d{} c{index} ends: {end:?}", connection.host);
         }
-        connection.is_open = false;
+        (connection.is_open, connection.ended_at) = (false, now);
         self.keys[connection.host][connection.key] = None;
         self.overflowed.retain(|&other| other != index);
         self.recorder.record_end(connection.handle, now.0, end);
+        if let End::Notice(reason) = end {
+            self.add_observation(index, || Observation::Notice(reason));
+        }
+    }
+
+    pub fn add_observation(&mut self, index: ConnectionIndex, build_observation: impl FnOnce() -> Observation) {
+        if let Some(observations) = &mut self.observations {
+            observations.push((index, build_observation()));
+        }
     }
 
     pub fn list_open_connections(&self, host: HostIndex) -> Vec<ConnectionIndex> {
@@ -256,6 +276,7 @@ impl Clients {
         if let Some(intervals) = &mut self.ordering_intervals {
             intervals.record_request(self.generations[host], submitted_at, now);
         }
+        self.add_observation(index, || Observation::RequestPosition { submitted_at });
     }
 
     pub fn confirm_request(&mut self, now: Time, host: HostIndex, key: ClientKey, cost_bytes: usize) {
@@ -279,6 +300,7 @@ impl Clients {
             return;
         }
         assert_eq!(peek_frame_size(frame), Some(frame.len()), "d{host} delivered a frame with a wrong length prefix");
+        self.connections[index].subscriber.queue_frame(now, frame);
         match split_frame(frame).expect("a frame has a type") {
             (MESSAGE_FRAME, body) => self.receive_message(now, index, &Message::decode(body).expect("a valid message")),
             (VIEW_FRAME, body) => self.receive_view(now, index, &View::decode(body).expect("a valid view")),
@@ -322,7 +344,11 @@ impl Clients {
         if !connection.has_tail_marker {
             connection.subscriber.position = Some(position);
         }
+        connection.subscriber.unanswered_count += 1;
         self.recorder.record_delivery(connection.handle, now.0, send_index, message);
+        if !connection.has_tail_marker {
+            self.add_observation(index, || Observation::Message { position });
+        }
     }
 
     fn receive_view(&mut self, now: Time, index: ConnectionIndex, view: &View) {
@@ -338,6 +364,18 @@ impl Clients {
         );
         connection.subscriber.position = Some(position);
         self.recorder.record_view(connection.handle, now.0, view);
+        if let Some(observations) = &mut self.observations
+            && matches!(cause, ViewCause::Join | ViewCause::Leave)
+        {
+            for Member { connection_id, .. } in changed.flatten() {
+                if connection_id == connection.connection_id {
+                    connection.subscriber.memberships.insert(group.to_owned(), cause == ViewCause::Join);
+                }
+                if cause == ViewCause::Leave {
+                    observations.push((index, Observation::Leave { connection_id, group: group.to_owned(), position }));
+                }
+            }
+        }
         if group != DAEMON_GROUP {
             return;
         }

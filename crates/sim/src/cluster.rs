@@ -10,6 +10,7 @@ use ordercast_core::{Config, CopyBacklog, Host, HostChangeError, Node, SettingsC
 
 use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
+use crate::history_rules::HistoryRules;
 use crate::limits::check_counters;
 use crate::network::{HostIndex, LinkUsage, PolicerCounts};
 use crate::parameters::build_host_list;
@@ -62,6 +63,7 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     pub(crate) faults: Vec<FaultRecord>,
     pub(crate) payload_losses: PayloadLosses,
+    pub(crate) history_rules: Option<Box<HistoryRules>>,
     pub(crate) has_reloaded_hosts: bool,
     pub(crate) rng: Rng,
     pub(crate) iteration_count: u64,
@@ -94,6 +96,7 @@ impl Cluster {
             clients: Clients::new(&parameters, rng.fork()),
             faults: Vec::new(),
             payload_losses: PayloadLosses::default(),
+            history_rules: parameters.has_history_rules().then(|| Box::new(HistoryRules::new(parameters.host_count))),
             has_reloaded_hosts: false,
             rng,
             iteration_count: 0,
@@ -234,6 +237,7 @@ impl Cluster {
     }
 
     pub(crate) fn remove_process(&mut self, host: HostIndex) {
+        self.record_process_end(host);
         let Some(process) = self.hosts[host].process.take() else { return };
         self.wakeups.remove(&(process.wake_time, host));
         self.hosts[host].config.tuning.inherited_presence = process.node.get_presence();

@@ -148,6 +148,8 @@ impl Cluster {
         if self.iteration_count.is_multiple_of(ITERATIONS_PER_COUNTER_CHECK) {
             check_counters(&process.node, &state.config, self.parameters.allows_malformed_input);
         }
+        self.check_history_rules();
+        let process = self.hosts[host].process.as_mut().expect("the iteration has a process");
         if !process.is_stopping && process.node.is_stop_requested() {
             process.is_stopping = true;
             process.node.begin_stop();

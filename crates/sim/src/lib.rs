@@ -18,6 +18,8 @@ mod event_loop;
 mod fault_export;
 mod faults;
 mod founding_faults;
+mod history_faults;
+mod history_rules;
 pub mod host_model;
 mod host_speeds;
 mod limits;
@@ -34,6 +36,7 @@ mod random;
 mod random_faults;
 mod random_parameters;
 mod random_run;
+mod receive_queues;
 mod reformation_faults;
 mod replica_faults;
 mod replicas;
@@ -52,6 +55,8 @@ mod workload;
 pub use clients::{ConnectionIndex, SendCounts};
 pub use cluster::{Cluster, ReportedEvent};
 pub use faults::{Fault, FaultId};
+pub use history_faults::run_history_faults;
+pub use history_rules::{HistoryViolation, ViolationKind};
 pub use host_speeds::FIRST_SEED_WITH_SPEEDS;
 pub use network::{
     Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,

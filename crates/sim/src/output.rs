@@ -75,6 +75,7 @@ impl Output for HostOutput<'_> {
 
     fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {
         let subscriber = self.clients.get_subscriber_mut(self.host, client);
+        subscriber.held_bytes = held_bytes;
         subscriber.max_held_bytes = subscriber.max_held_bytes.max(held_bytes);
     }
 

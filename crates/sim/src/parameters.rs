@@ -46,6 +46,8 @@ pub struct Parameters {
     pub has_random_speeds: bool,
     /// The further clients of each workload that resume and resend, or change their prefixes.
     pub subscriber_count: usize,
+    /// The limit of each daemon for the unread and held events of its clients. Only a history run has and enforces one.
+    pub receive_budget_bytes: Option<usize>,
     pub trace_level: TraceLevel,
 }
 
@@ -68,6 +70,7 @@ impl Parameters {
             allows_lease_violation: false,
             has_random_speeds: false,
             subscriber_count: 0,
+            receive_budget_bytes: None,
             trace_level: TraceLevel::Off,
         }
     }
@@ -76,6 +79,11 @@ impl Parameters {
     pub fn get_tolerated_failure_count(&self) -> usize {
         let ring_length = self.settings.ring_size.min(self.host_count);
         ((ring_length.min(self.configured_host_count) - 1) / 2).min(self.settings.commit_copies - 1)
+    }
+
+    /// Whether replays are judged against the daemons' stores. That slows a run, so one without subscribers omits it.
+    pub(crate) fn has_history_rules(&self) -> bool {
+        self.subscriber_count > 0 || self.receive_budget_bytes.is_some()
     }
 
     pub(crate) fn build_config(&self, host: HostIndex) -> Config {

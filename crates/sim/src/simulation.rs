@@ -9,7 +9,10 @@ use ordercast_core::Time;
 
 use crate::trace::trace;
 use crate::workload::Workload;
-use crate::{Cluster, ConnectionIndex, Fault, HostIndex, Parameters, ReportedEvent, Trigger, WorkloadParameters};
+use crate::{
+    Cluster, ConnectionIndex, Fault, HistoryViolation, HostIndex, Parameters, ReportedEvent, Trigger,
+    WorkloadParameters,
+};
 
 /// The time that a cluster has to recover after the last fault, beyond three times its `removal_timeout` (P10.4).
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -17,9 +20,11 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// In suspicion timeouts: the time for a promotion once its backoff has ended.
 const PROMOTION_TIMEOUT_COUNT: u32 = 5;
 
-/// A run that has passed every check.
+/// A run that has passed every check, apart from its `known_violations`.
 pub struct Report {
     pub analysis: Analysis,
+    /// The first violation of each kind that an open bug causes.
+    pub known_violations: Vec<HistoryViolation>,
     pub events: Vec<ReportedEvent>,
     /// The daemons that were removed because they needed a payload of which no copy remained.
     pub lost_payload_hosts: BTreeSet<HostIndex>,
@@ -153,7 +158,7 @@ impl Simulation {
         RECOVERY_TIMEOUT + 3 * self.cluster.parameters.settings.removal_timeout
     }
 
-    fn describe_daemons(&self) -> String {
+    pub(crate) fn describe_daemons(&self) -> String {
         let describe_daemon = |host: HostIndex| {
             let mut status = self.cluster.get_status(host);
             let daemon_count = status.daemons.len();
@@ -194,14 +199,22 @@ impl Simulation {
         }
         let scenario = self.build_scenario();
         let lost_payload_hosts = self.cluster.list_payload_removals().into_iter().map(|(host, _)| host).collect();
-        let Cluster { clients, events, transport, now, iteration_count, .. } = self.cluster;
+        let Cluster { clients, events, transport, now, iteration_count, history_rules, .. } = self.cluster;
         let log = clients.recorder.finish_log().expect("the log is in memory");
         let analysis = check_history(vec![log], &scenario).expect("the history is well-formed");
-        let violations = Vec::from_iter(analysis.summary.violations.iter().map(ToString::to_string));
-        assert!(violations.is_empty(), "{}", violations.join("\n"));
+        let history_violations = history_rules.into_iter().flat_map(|rules| rules.violations);
+        let (known_violations, new_violations): (Vec<_>, Vec<_>) =
+            history_violations.partition(|violation| violation.kind.is_known());
+        let mut violations = Vec::from_iter(analysis.summary.violations.iter().map(ToString::to_string));
+        violations.extend(new_violations.iter().map(ToString::to_string));
+        if !violations.is_empty() {
+            violations.extend(known_violations.iter().map(ToString::to_string));
+            panic!("{}", violations.join("\n"));
+        }
         let datagram_counts = transport.count_datagrams();
         Report {
             analysis,
+            known_violations,
             events,
             lost_payload_hosts,
             datagram_counts,
@@ -215,9 +228,9 @@ impl Simulation {
         let parameters = &self.cluster.parameters;
         // No workload fills the default limit within `removal_timeout`.
         let has_low_retention = parameters.tuning.retention_bytes < ordercast_core::Tuning::default().retention_bytes;
-        // The history yields its memory to the retained items, and has only `commit_copies` copies.
+        // The history rules know each message's copies. The checker can only count the failures of the whole run.
         let failures = self.cluster.faults.iter().filter(|record| !matches!(record.fault, Fault::Stop(_)));
-        let is_history_kept = !has_low_retention
+        let is_history_kept = !parameters.has_history_rules()
             && failures.map(|record| record.hosts.len()).sum::<usize>() < parameters.settings.commit_copies;
         Scenario {
             // Any minority of leaves is tolerated. Too many failed ring members are exported as a fault of all hosts.

@@ -1,15 +1,18 @@
 //! The frames of the capabilities `subscriptions` and `resending`, on the client side of a connection.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ordercast_core::{ClientKey, Node, ReceiveSpace, Time};
 use ordercast_wire::cursor::Cursor;
+use ordercast_wire::frame::split_frame;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::request::{Content, Request};
 use ordercast_wire::session::get_frame_cost_bytes;
-use ordercast_wire::subscription::{HistoryGap, SubscriptionEvent, SubscriptionRequest, Target};
+use ordercast_wire::subscription::{HistoryGap, REPLAYED_FRAME, Start, SubscriptionEvent, SubscriptionRequest, Target};
 
 use crate::clients::Clients;
+use crate::history_rules::Observation;
 use crate::payload::read_send_index;
 use crate::trace::trace;
 use crate::{Cluster, ConnectionIndex, HostIndex};
@@ -21,7 +24,17 @@ pub(crate) enum KeptRequest {
     Send(Vec<u8>),
     /// A send that the access rules deny.
     DeniedSend,
+    /// Also a join or a leave. The successor derives these from its targets.
     Subscription,
+}
+
+/// How a client of a history run reads all of its events.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadPace {
+    pub receive_limit_bytes: usize,
+    pub bytes_per_second: u64,
+    /// Whether that is at least three times the rate of its groups.
+    pub is_fast: bool,
 }
 
 pub(crate) struct SubscriberState {
@@ -30,19 +43,35 @@ pub(crate) struct SubscriberState {
     /// That of the first PROGRESS.
     start_position: Option<u64>,
     replayed_count: usize,
-    is_live: bool,
+    /// The start and the time of a SUBSCRIBE that asks for a replay.
+    pub replay_request: Option<(Start, Time)>,
+    /// The time of the first PROGRESS outside a replay.
+    pub live_at: Option<Time>,
     gap: Option<HistoryGap>,
     pub is_registered: bool,
     pub outcome: Option<Outcome>,
     /// Every request so far, if the connection has the capability `resending`.
     pub requests: Option<Vec<KeptRequest>>,
     pub receive_limit_bytes: usize,
-    /// The rate at which the client reads replayed messages. It reads other events at once.
+    /// The rate at which the client reads replayed messages. It reads other events at once, unless it `has_read_pace`.
     pub replay_bytes_per_second: u64,
-    /// When it has read the replayed messages so far.
+    has_read_pace: bool,
+    pub is_fast_reader: bool,
+    /// Whether its send window has kept it from reading.
+    pub was_blocked: bool,
+    /// When it has read the events so far.
     pub read_at: Time,
-    /// The highest value of `Output::record_held_bytes`.
+    /// How long it has left events unread while over `receive_limit_bytes`.
+    pub lag: Duration,
+    /// The last and the highest value of `Output::record_held_bytes`.
+    pub held_bytes: usize,
     pub max_held_bytes: usize,
+    /// The received messages that a responder has yet to answer.
+    pub unanswered_count: usize,
+    /// By group, whether its last own view is a join. Only a run with the history rules fills it.
+    pub memberships: BTreeMap<String, bool>,
+    /// The id of the connection that has asked to leave a group, and that group, until the client has the view.
+    pub pending_leave: Option<(u64, String)>,
 }
 
 impl Default for SubscriberState {
@@ -51,7 +80,8 @@ impl Default for SubscriberState {
             position: None,
             start_position: None,
             replayed_count: 0,
-            is_live: false,
+            replay_request: None,
+            live_at: None,
             gap: None,
             is_registered: false,
             outcome: None,
@@ -59,7 +89,15 @@ impl Default for SubscriberState {
             receive_limit_bytes: 8 << 20,
             replay_bytes_per_second: 1 << 30,
             read_at: Time(0),
+            has_read_pace: false,
+            is_fast_reader: false,
+            was_blocked: false,
+            lag: Duration::ZERO,
+            held_bytes: 0,
             max_held_bytes: 0,
+            unanswered_count: 0,
+            memberships: BTreeMap::new(),
+            pending_leave: None,
         }
     }
 }
@@ -75,6 +113,36 @@ impl SubscriberState {
         let Self { receive_limit_bytes, replay_bytes_per_second, read_at, .. } = Self::default();
         (self.receive_limit_bytes, self.replay_bytes_per_second, self.read_at) =
             (receive_limit_bytes, replay_bytes_per_second, read_at);
+    }
+
+    pub fn set_read_pace(&mut self, pace: ReadPace) {
+        (self.receive_limit_bytes, self.replay_bytes_per_second) = (pace.receive_limit_bytes, pace.bytes_per_second);
+        (self.has_read_pace, self.is_fast_reader) = (true, pace.is_fast);
+    }
+
+    /// Adds the time that the client needs to read `frame`.
+    pub fn queue_frame(&mut self, now: Time, frame: &[u8]) {
+        if self.has_read_pace || matches!(split_frame(frame), Ok((REPLAYED_FRAME, _))) {
+            let read_time = frame.len() as f64 / self.replay_bytes_per_second as f64;
+            self.read_at = self.read_at.max(now) + Duration::from_secs_f64(read_time);
+        }
+    }
+
+    pub fn count_unread_bytes(&self, now: Time) -> usize {
+        ((self.read_at - now).as_secs_f64() * self.replay_bytes_per_second as f64) as usize
+    }
+
+    /// Whether it has asked for a replay, and has had neither its end nor a gap.
+    pub fn is_replaying(&self) -> bool {
+        self.replay_request.is_some() && self.live_at.is_none() && self.gap.is_none()
+    }
+
+    /// Returns the position up to which the client has every message.
+    pub fn get_replay_position(&self) -> Option<u64> {
+        match self.replay_request {
+            Some((Start::After(cursor), _)) if self.start_position.is_none() => Some(cursor.position),
+            _ => self.start_position.and(self.position),
+        }
     }
 
     pub fn keep_request(&mut self, build_request: impl FnOnce() -> KeptRequest) {
@@ -149,7 +217,7 @@ impl Cluster {
     /// Returns `None` until the connection has had a PROGRESS outside a replay, and then the reason of any gap.
     pub fn get_replay_end(&self, index: ConnectionIndex) -> Option<Result<(), HistoryGap>> {
         let subscriber = &self.clients.connections[index].subscriber;
-        subscriber.is_live.then_some(subscriber.gap.map_or(Ok(()), Err))
+        subscriber.live_at.map(|_| subscriber.gap.map_or(Ok(()), Err))
     }
 }
 
@@ -171,6 +239,9 @@ impl Clients {
         match request {
             SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(connection.key, *prefix, cost_bytes),
             SubscriptionRequest::Subscribe { start, targets } => {
+                if *start != Start::Now {
+                    connection.subscriber.replay_request = Some((*start, now));
+                }
                 let refusals = node.subscribe_targets(connection.key, *start, targets, cost_bytes);
                 for (target, _) in refusals.expect("the start is valid") {
                     let Target::Group(group) = target else { panic!("c{index} has too many prefixes") };
@@ -212,9 +283,11 @@ impl Clients {
     pub fn get_receive_space(&self, now: Time, host: HostIndex, key: ClientKey) -> Option<ReceiveSpace> {
         let index = self.get_index(host, key);
         let subscriber = &self.connections[index].subscriber;
-        let unread_bytes =
-            ((subscriber.read_at - now).as_secs_f64() * subscriber.replay_bytes_per_second as f64) as usize;
-        let space = ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, is_memory_short: false };
+        let unread_bytes = subscriber.count_unread_bytes(now);
+        let is_memory_short = self
+            .receive_budget_bytes
+            .is_some_and(|budget_bytes| self.count_receive_bytes(now, host) > budget_bytes / 4);
+        let space = ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, is_memory_short };
         Some(space).filter(|_| !self.overflowed.contains(&index))
     }
 
@@ -228,22 +301,37 @@ impl Clients {
                 self.trace_level,
                 Clients, now, "d{host} c{index} at {position} replays {}#{send_index}", message.sender.name
             );
-            let read_time = frame.len() as f64 / subscriber.replay_bytes_per_second as f64;
-            subscriber.read_at = subscriber.read_at.max(now) + Duration::from_secs_f64(read_time);
             subscriber.position = Some(position);
             subscriber.replayed_count += 1;
-            return self.recorder.record_replayed_delivery(connection.handle, now.0, send_index, message);
+            subscriber.unanswered_count += 1;
+            self.recorder.record_replayed_delivery(connection.handle, now.0, send_index, message);
+            if subscriber.pending_leave.as_ref().is_some_and(|(_, group)| message.content.groups.eq([group])) {
+                self.add_observation(index, || Observation::ReplayOfLeftGroup { position });
+            }
+            return;
         }
         trace!(self.trace_level, Clients, now, "d{host} c{index} gets {event:?}");
+        let mut observation = None;
         match event {
             SubscriptionEvent::Subscription { position, .. } => subscriber.position = Some(position),
             SubscriptionEvent::Progress { position, is_replaying } => {
+                let is_first = is_replaying && subscriber.start_position.is_none();
+                if is_first && matches!(subscriber.replay_request, Some((Start::Oldest, _))) {
+                    observation = Some(Observation::OldestPosition { position });
+                }
                 subscriber.start_position.get_or_insert(position);
-                (subscriber.position, subscriber.is_live) = (Some(position), !is_replaying)
+                subscriber.position = Some(position);
+                subscriber.live_at = subscriber.live_at.or((!is_replaying).then_some(now));
             }
-            SubscriptionEvent::HistoryUnavailable(reason) => subscriber.gap = Some(reason),
+            SubscriptionEvent::HistoryUnavailable(reason) => {
+                subscriber.gap = Some(reason);
+                observation = Some(Observation::Gap { reason, position: subscriber.get_replay_position() });
+            }
             _ => {}
         }
         self.recorder.record_subscription_event(connection.handle, now.0, &event);
+        if let Some(observation) = observation {
+            self.add_observation(index, || observation);
+        }
     }
 }

@@ -13,13 +13,13 @@ use ordercast_wire::subscription::{Prefix, Start, SubscriptionRequest, Target};
 
 use crate::payload::read_send_index;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_uniform};
-use crate::subscriber_frames::KeptRequest;
+use crate::subscriber_frames::{KeptRequest, ReadPace};
 use crate::{Cluster, ConnectionIndex, HostIndex};
 
 /// The workload's groups are `g0`, `g1` and so on.
 const PREFIX_TEXTS: [&str; 6] = ["", "g", "g", "g1", "g10", "other"];
 
-const COMMON_PREFIX: Prefix = Prefix { prefix: "g", shard_index: 0, shard_count: 1 };
+pub(crate) const COMMON_PREFIX: Prefix = Prefix { prefix: "g", shard_index: 0, shard_count: 1 };
 
 /// The regression seeds are below this one, and keep their course without subscribers.
 pub const FIRST_SEED_WITH_SUBSCRIBERS: u64 = 4_000_000_000;
@@ -31,7 +31,7 @@ pub(crate) fn get_subscriber_count(seed: u64) -> usize {
 
 /// A [`Target`] that owns no text.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum TargetChoice {
+pub(crate) enum TargetChoice {
     Group(usize),
     Prefix(Prefix<'static>),
 }
@@ -43,12 +43,14 @@ enum Phase {
     Ready,
 }
 
-struct Subscriber {
+pub(crate) struct Subscriber {
     name: String,
     /// Otherwise each connection starts anew, and changes its targets.
     is_resuming: bool,
     host: HostIndex,
-    targets: Vec<TargetChoice>,
+    pub targets: Vec<TargetChoice>,
+    /// Without it, each connection draws a rate for its replay.
+    pub pace: Option<ReadPace>,
     connection: Option<(ConnectionIndex, Phase)>,
     /// The last connection that got its WELCOME, and the last one that was ready.
     predecessor: Option<ConnectionIndex>,
@@ -87,18 +89,10 @@ impl Subscribers {
     pub fn new(subscriber_count: usize, host_count: usize, groups: Vec<String>, mut rng: Rng) -> Self {
         // With over 8 daemons, the set of a prefix changes its representation.
         let common_target = (subscriber_count > 10).then_some(TargetChoice::Prefix(COMMON_PREFIX));
-        let create_subscriber = |index| Subscriber {
-            name: format!("subscriber{index}"),
-            is_resuming: index % 4 != 3,
-            host: rng.usize(..host_count),
-            targets: (0..rng.usize(..=4)).map(|_| draw_target(&mut rng, groups.len())).chain(common_target).collect(),
-            connection: None,
-            predecessor: None,
-            last_sender: None,
-            has_resumed: false,
-            cursor: None,
-            unsent_requests: VecDeque::new(),
-            reconnect_at: Time(0),
+        let create_subscriber = |index| {
+            let host = rng.usize(..host_count);
+            let targets = (0..rng.usize(..=4)).map(|_| draw_target(&mut rng, groups.len())).chain(common_target);
+            Subscriber::new(format!("subscriber{index}"), index % 4 != 3, host, targets.collect(), None)
         };
         Self { subscribers: (0..subscriber_count).map(create_subscriber).collect(), groups, rng }
     }
@@ -108,10 +102,7 @@ impl Subscribers {
         for subscriber in &mut self.subscribers {
             subscriber.poll_connection(cluster, &mut self.rng, &self.groups);
         }
-        let is_ready = |each: &Subscriber| {
-            each.connection.is_none_or(|(_, phase)| phase == Phase::Ready && each.unsent_requests.is_empty())
-        };
-        self.subscribers.iter().all(is_ready)
+        self.subscribers.iter().all(Subscriber::is_ready)
     }
 
     /// Makes a request of a random client, or closes its connection. Returns a connection that must send a message instead.
@@ -142,7 +133,40 @@ impl Subscribers {
 }
 
 impl Subscriber {
-    fn poll_connection(&mut self, cluster: &mut Cluster, rng: &mut Rng, groups: &[String]) {
+    pub fn new(
+        name: String,
+        is_resuming: bool,
+        host: HostIndex,
+        targets: Vec<TargetChoice>,
+        pace: Option<ReadPace>,
+    ) -> Self {
+        Self {
+            name,
+            is_resuming,
+            host,
+            targets,
+            pace,
+            connection: None,
+            predecessor: None,
+            last_sender: None,
+            has_resumed: false,
+            cursor: None,
+            unsent_requests: VecDeque::new(),
+            reconnect_at: Time(0),
+        }
+    }
+
+    /// It can have ended since the last poll.
+    pub fn get_connection(&self) -> Option<ConnectionIndex> {
+        self.connection.map(|(index, _)| index)
+    }
+
+    /// Whether its connection, if it has one, can take new requests.
+    pub fn is_ready(&self) -> bool {
+        self.connection.is_none_or(|(_, phase)| phase == Phase::Ready && self.unsent_requests.is_empty())
+    }
+
+    pub fn poll_connection(&mut self, cluster: &mut Cluster, rng: &mut Rng, groups: &[String]) {
         if let Some((index, _)) = self.connection.take_if(|(index, _)| !cluster.is_open(*index)) {
             self.cursor = cluster.get_cursor(index).or(self.cursor);
             let max_delay = cluster.parameters.settings.suspicion_timeout * draw_element(rng, &[0, 1, 10]);
@@ -176,13 +200,16 @@ impl Subscriber {
             && cluster.can_bind_connections(self.host)
             && (self.is_resuming || cluster.get_node(self.host).is_some_and(|node| node.get_state() == State::Active))
             && let Ok(index) =
-                cluster.connect_with_options(self.host, &self.name, self.is_resuming || rng.bool(), false)
+                cluster.connect_with_options(self.host, &self.name, self.is_resuming || rng.bool(), self.pace.is_some())
         {
             cluster.set_replay_pace(
                 index,
                 draw_log_uniform(rng, 4 << 10, 8 << 20) as usize,
                 draw_log_uniform(rng, 4 << 20, 1 << 30),
             );
+            if let Some(pace) = self.pace {
+                cluster.clients.connections[index].subscriber.set_read_pace(pace);
+            }
             if self.is_resuming {
                 cluster.register_connection(index, 0);
             }
@@ -236,7 +263,10 @@ impl Subscriber {
             }
             (Outcome::Unknown, previous) => {
                 let generation = clients.connections[index].generation;
-                assert!(previous.is_some_and(|each| each.generation != generation), "c{index} got an unknown outcome");
+                let max_age = cluster.parameters.tuning.history_duration;
+                let is_explained = previous
+                    .is_some_and(|each| each.generation != generation || cluster.now - each.ended_at >= max_age);
+                assert!(is_explained, "c{index} got an unknown outcome");
                 self.unsent_requests.clear();
             }
             (_, None) => {}

@@ -1,8 +1,9 @@
 //! Histories with replays, prefixes and resent messages, and their mutations.
 
-use ordercast_checker::{End, Summary};
+use ordercast_checker::{End, FaultKind, Summary};
 use ordercast_wire::cursor::Cursor;
-use ordercast_wire::event::ViewCause;
+use ordercast_wire::event::{NoticeReason, ViewCause};
+use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service::{Agreed, Safe};
 use ordercast_wire::subscription::SubscriptionEvent::{HistoryUnavailable, Progress, Subscription};
 use ordercast_wire::subscription::{HistoryGap, Prefix, Start, SubscriptionRequest, Target};
@@ -413,4 +414,24 @@ fn one_refusal_answers_a_repeated_group() {
     };
     assert_valid(&mut build_model(true));
     assert_violation("P8.4", &mut build_model(false));
+}
+
+#[test]
+fn only_a_stop_during_a_replay_joins_the_daemon_group_without_a_request() {
+    let is_join_rejected = |has_stop, reason| {
+        let mut history = Resumption::start_history();
+        history.replay_messages(SUCCESSOR, 0..2);
+        let mut model = history.model;
+        model.join_group(OBSERVER, DAEMON_GROUP);
+        if has_stop {
+            model.start_fault(FaultKind::Stop, &[2]);
+        }
+        model.push_item(SUCCESSOR, Item::End(End::Notice(reason)));
+        model.order_view(DAEMON_GROUP, ViewCause::Join, vec![model.get_member(SUCCESSOR)]);
+        let violations = model.check_history_in_one_log().summary.violations;
+        violations.iter().any(|violation| violation.description.contains("matches no request"))
+    };
+    assert!(!is_join_rejected(true, NoticeReason::SlowReader));
+    assert!(is_join_rejected(false, NoticeReason::SlowReader));
+    assert!(is_join_rejected(true, NoticeReason::DaemonStopped));
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ordercast_core::status::Role;
 use ordercast_sim::{
-    Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, TraceLevel, WorkloadParameters, run_seed,
+    Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, TraceLevel, ViolationKind, WorkloadParameters,
+    run_history_faults, run_seed,
 };
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -169,4 +170,56 @@ fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
 #[should_panic(expected = "but its daemon returned within removal_timeout")]
 fn slow_daemon_that_stops_during_its_suspension_keeps_its_clients() {
     run_seed(8_400_007_952, TraceLevel::Off);
+}
+
+/// Each of `seeds` has shown a violation of `kind`. There are several, so that a change of timing does not hide the bug.
+fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
+    for &seed in seeds {
+        let violations = run_history_faults(seed, TraceLevel::Off).known_violations;
+        if let Some(violation) = violations.iter().find(|violation| violation.kind == kind) {
+            panic!("{violation}");
+        }
+    }
+}
+
+/// Bugs 2470, 2483 and 3009.
+#[test]
+#[should_panic(expected = "DelayedRequest: ")]
+fn request_during_a_replay_is_ordered_like_any_other() {
+    assert_no_violation(ViolationKind::DelayedRequest, &[6, 19, 15]);
+}
+
+/// Bugs 2709 and 3001.
+#[test]
+#[should_panic(expected = "EvictedFastReader: ")]
+fn replay_disconnects_no_fast_reader() {
+    assert_no_violation(ViolationKind::EvictedFastReader, &[42, 60, 12]);
+}
+
+/// Bugs 2801 and 2901.
+#[test]
+#[should_panic(expected = "lost the rest of its replay in a stop of the cluster")]
+fn stop_of_the_cluster_completes_every_replay() {
+    assert_no_violation(ViolationKind::AbandonedReplay, &[25, 81, 18]);
+}
+
+/// Bug 2906.
+#[test]
+#[should_panic(expected = "lost the rest of its replay in a loss of the ring")]
+fn loss_of_the_ring_completes_every_replay() {
+    assert_no_violation(ViolationKind::AbandonedReplay, &[29, 20, 2]);
+}
+
+/// Bug 3107.
+#[test]
+#[should_panic(expected = "UndoneLeave: ")]
+fn replay_has_no_message_from_after_a_leave() {
+    assert_no_violation(ViolationKind::UndoneLeave, &[11, 42, 60]);
+}
+
+/// Bug 2204.
+#[test]
+#[should_panic(expected = "LossInStopWithoutQuorum: ")]
+fn graceful_restart_of_a_majority_keeps_the_history() {
+    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168]);
 }

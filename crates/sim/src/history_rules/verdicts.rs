@@ -1,0 +1,120 @@
+//! The rules for `history_unavailable`, and for the start of a replay from the oldest position.
+
+use std::time::Duration;
+
+use ordercast_core::Time;
+use ordercast_wire::subscription::{HistoryGap, Start};
+
+use super::ledger::Stores;
+use super::{Finding, ViolationKind};
+use crate::{Cluster, ConnectionIndex};
+
+/// A replay from the oldest position may omit what expires within this time, or within an eighth of `history_duration`.
+const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(2);
+/// A younger message can have reached a client before any of its holders has applied it.
+const MAX_APPLY_DELAY: Duration = Duration::from_millis(200);
+/// A shorter history can expire during the first survey and round.
+const MIN_REACH: Duration = Duration::from_secs(1);
+const MAX_VERDICT_DELAY: Duration = Duration::from_secs(2);
+
+fn report_loss(stores: &Stores, context: &str, position: u64) -> Finding {
+    let kind = match stores.has_stop_without_quorum(position) {
+        true => ViolationKind::LossInStopWithoutQuorum,
+        false => ViolationKind::LossWithoutCause,
+    };
+    let (age, crash_count) = (stores.measure_age(position), stores.count_crashes(position));
+    Some((
+        kind,
+        format!("{context}: no daemon stores position {position}, with age {age:.2?} and {crash_count} crashes"),
+    ))
+}
+
+/// Without a fault, a replay must outrun the expiry, and one that starts too late must learn that soon.
+fn check_expiry_time(
+    cluster: &Cluster,
+    stores: &Stores,
+    context: &str,
+    (position, requested_at): (u64, Time),
+) -> Finding {
+    let (ordered_at, reach) = (stores.find_earliest_time(position + 1), stores.measure_reach());
+    let (initial_age, replay_time) = (requested_at - ordered_at, cluster.now - requested_at);
+    let duration = cluster.parameters.tuning.history_duration;
+    let kind = if cluster.has_fault_since(ordered_at, |_| true) {
+        return None;
+    } else if initial_age <= reach / 2 && reach >= MIN_REACH {
+        ViolationKind::SlowReplay
+    } else if initial_age >= duration * 9 / 8 && replay_time > MAX_VERDICT_DELAY {
+        ViolationKind::LateVerdict
+    } else {
+        return None;
+    };
+    Some((kind, format!("{context}, {replay_time:.2?} after its request at age {initial_age:.2?} of {reach:.2?}")))
+}
+
+/// The connection has had every message up to `last_position`.
+pub(super) fn check_gap(
+    cluster: &Cluster,
+    stores: &Stores,
+    index: ConnectionIndex,
+    reason: HistoryGap,
+    last_position: Option<u64>,
+) -> Finding {
+    let (subscriber, duration) =
+        (&cluster.clients.connections[index].subscriber, cluster.parameters.tuning.history_duration);
+    let (start, requested_at) = subscriber.replay_request?;
+    let context = format!("got {reason:?} after position {last_position:?}");
+    let missing_positions = stores.list_missing_after(last_position.unwrap_or(0));
+    // A replay that still awaits a silent holder ends when its next position is too old, whether or not that is stored.
+    let is_old = last_position.map_or(cluster.now - requested_at >= duration, |position| stores.is_old(position + 1));
+    let is_expired = is_old || missing_positions.first().is_some_and(|&position| stores.is_evicted(position));
+    let is_lost = missing_positions.iter().any(|&position| stores.is_lost(position));
+    match (reason, start) {
+        (HistoryGap::OtherGeneration | HistoryGap::FuturePosition, _) => return None,
+        (HistoryGap::Lost, _) if is_lost => return None,
+        (HistoryGap::Expired, Start::After(cursor)) if is_expired => {
+            let is_fast = subscriber.is_fast_reader && !subscriber.was_blocked;
+            return check_expiry_time(cluster, stores, &context, (cursor.position, requested_at)).filter(|_| is_fast);
+        }
+        // One holder's eviction and the crashes of the others make both reasons true.
+        (HistoryGap::Expired, _) if is_expired || is_lost && stores.is_evicted(last_position.unwrap_or(0) + 1) => {
+            return None;
+        }
+        _ => {}
+    }
+    let is_unexplained =
+        |&&position: &&u64| !stores.has_loss_cause(position) && stores.measure_age(position) > MAX_APPLY_DELAY;
+    if let Some(&position) = missing_positions.iter().find(is_unexplained) {
+        report_loss(stores, &context, position)
+    } else if last_position.is_some() && missing_positions.iter().any(|&position| stores.has_loss_cause(position)) {
+        Some((ViolationKind::WrongGapReason, format!("{context}, with is_expired = {is_expired}, is_lost = {is_lost}")))
+    } else {
+        Some((ViolationKind::FalseGap, format!("{context}, although running daemons store every message")))
+    }
+}
+
+/// A replay from the oldest position has begun after `start_position`.
+pub(super) fn check_oldest_position(cluster: &Cluster, stores: &Stores, start_position: u64) -> Finding {
+    let context = format!("replays from the oldest position {start_position}");
+    let missing_positions = stores.missing_positions.iter().copied();
+    let last_missing = missing_positions.take_while(|&position| position <= start_position).last();
+    if let Some(position) = last_missing.filter(|&position| !stores.has_loss_cause(position)) {
+        return report_loss(stores, &context, position);
+    }
+    // A nearly full store may withhold its oldest eighth, which it counts in segments of unequal sizes.
+    let full_stores = stores.contents.iter().filter(|&&(host, _)| {
+        let used_bytes = cluster.get_node(host).map_or(0, |node| node.get_counters().history_bytes as usize);
+        4 * used_bytes >= 3 * cluster.hosts[host].config.tuning.history_bytes
+    });
+    let withheld_position = full_stores.filter_map(|(_, positions)| positions.get(positions.len() / 2).copied()).max();
+    let duration = cluster.parameters.tuning.history_duration;
+    let max_age = duration - MAX_EXPIRY_MARGIN.min(duration / 8);
+    let is_omitted = |&position: &u64| {
+        Some(position) > last_missing.max(withheld_position)
+            && position <= start_position
+            && stores.measure_age(position) < max_age
+    };
+    let position = stores.contents.iter().flat_map(|(_, positions)| positions).copied().filter(is_omitted).min()?;
+    let age = stores.measure_age(position);
+    let text = format!("{context}, although the history is complete from position {position}, with age {age:.2?}");
+    Some((ViolationKind::OmittedHistory, text))
+}
