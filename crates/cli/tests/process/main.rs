@@ -2,6 +2,7 @@
 
 mod abandoned_replays;
 mod access_rules;
+mod administrator;
 mod alerts;
 mod bad_input;
 mod bench;

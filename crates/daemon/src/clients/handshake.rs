@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
-use nix::unistd::geteuid;
 use ordercast_core::status::State;
 use ordercast_core::{ClientKey, ConnectError, MAX_BIND_WAIT, Node, Time};
 use ordercast_shm::DaemonChannel;
@@ -19,9 +18,9 @@ use ordercast_wire::handshake::{
     check_client_name, encode_reply_header,
 };
 
+use super::administrator::require_administrator;
 use super::client_socket::ClientSocket;
 use super::connection::{Connection, ConnectionState};
-use super::credentials::read_credentials;
 use super::input::{Input, InputError};
 use super::output::Output;
 use super::owner_process::OwnerProcess;
@@ -84,13 +83,10 @@ impl ClientServer {
         self.connections.get(query.key).is_some_and(|connection| connection.phase == phase)
     }
 
-    /// Returns the uid of the client of `query`, if it is that of the daemon or of root.
+    /// Returns the uid of the client of `query`, if that client administers the daemon.
     pub fn require_owner(&self, query: &Query) -> anyhow::Result<u32> {
         anyhow::ensure!(self.awaits_reply(query), "the client has left");
-        let uid = read_credentials(&self.connections[query.key].stream)?.uid;
-        let own_uid = geteuid().as_raw();
-        anyhow::ensure!(uid == own_uid || uid == 0, "uid {uid} is neither root nor the daemon's uid {own_uid}");
-        Ok(uid)
+        require_administrator(&self.connections[query.key].stream)
     }
 
     /// Sends the JSON `body` to the client of `query`, unless it has left, and closes the connection.

@@ -4,6 +4,7 @@
 //! does a bounded amount of work, and none blocks.
 
 mod access;
+mod administrator;
 mod backlog_file;
 mod client_socket;
 mod closed_buffers;

@@ -42,7 +42,7 @@ fn has_process_exited(id: Pid) -> bool {
 }
 
 /// Never true for a running process, and always false before Linux 6.5.
-fn has_peer_exited(stream: &UnixStream) -> bool {
+pub fn has_peer_exited(stream: &UnixStream) -> bool {
     match getsockopt(stream, sockopt::PeerPidfd) {
         Ok(descriptor) => is_exit_reported(&descriptor),
         // Some kernels have no descriptor for a reaped process. They return this error, or `EINVAL`, which a sandbox
