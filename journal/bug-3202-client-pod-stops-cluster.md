@@ -14,6 +14,8 @@
 | The daemon is on the host | The client's `NSpid` has more entries than the daemon's. It comes from a pidfd's `fdinfo`, which `ProtectProc` does not hide, or before Linux 5.5 from `/proc/PID/status` |
 | The daemon has the uid 65534 in a user namespace, as every unmapped user seems to | The daemon must be permitted to send the signal 0 to a client that is not root |
 
+The test of `kubectl exec` then failed in one of three runs (bug 4200): the exit of the daemon, as process 1, killed the command before it could report. Such a daemon now waits up to 2 s for the command's exit, after it has closed its socket.
+
 | Rejected | Problem |
 | --- | --- |
 | Compare `/proc/PID/ns/pid` | It needs the permission to trace the client, which the daemon lacks for `sudo` |

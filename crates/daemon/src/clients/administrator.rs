@@ -2,22 +2,40 @@
 //!
 //! The uid does not suffice: an application's container often runs as root or with the daemon's uid.
 
-use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::geteuid;
-use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
+use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open, test_kill_process};
 
-use super::owner_process::has_peer_exited;
+use super::owner_process::{has_peer_exited, has_process_exited};
 
 const OTHER_NAMESPACE: &str =
     "the client is in another PID namespace than the daemon; run the command where the daemon runs";
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns the uid of the peer of `stream`, if it is root's or the daemon's and the peer is in the daemon's PID namespace.
-pub fn require_administrator(stream: &UnixStream) -> anyhow::Result<u32> {
+pub struct Administrator {
+    pub uid: u32,
+    process_id: Pid,
+}
+
+impl Administrator {
+    /// The exit of process 1 kills every process of its container, so that `stop --cluster` could not report its outcome.
+    pub fn wait_for_exit_as_init(&self) {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while getpid().is_init() && !has_process_exited(self.process_id) && Instant::now() < deadline {
+            thread::sleep(EXIT_POLL_INTERVAL);
+        }
+    }
+}
+
+/// Fails unless the peer of `stream` has the uid of root or of the daemon, and is in the daemon's PID namespace.
+pub fn require_administrator(stream: &UnixStream) -> anyhow::Result<Administrator> {
     let credentials = getsockopt(stream, sockopt::PeerCredentials)?;
     let (uid, own_uid) = (credentials.uid(), geteuid().as_raw());
     ensure!(uid == own_uid || uid == 0, "uid {uid} is neither root nor the daemon's uid {own_uid}");
@@ -32,7 +50,7 @@ pub fn require_administrator(stream: &UnixStream) -> anyhow::Result<u32> {
     let is_nested = is_in_nested_namespace(process_id).context("cannot determine the client's PID namespace")?;
     ensure!(!is_nested, OTHER_NAMESPACE);
     ensure!(!has_peer_exited(stream), "the client has exited, so its process id can belong to another process");
-    Ok(uid)
+    Ok(Administrator { uid, process_id })
 }
 
 /// Returns a process's id in each PID namespace, from that of `/proc` to its own, or `None` if the kernel lists none.

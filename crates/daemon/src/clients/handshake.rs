@@ -84,9 +84,10 @@ impl ClientServer {
     }
 
     /// Returns the uid of the client of `query`, if that client administers the daemon.
-    pub fn require_owner(&self, query: &Query) -> anyhow::Result<u32> {
+    pub fn require_owner(&mut self, query: &Query) -> anyhow::Result<u32> {
         anyhow::ensure!(self.awaits_reply(query), "the client has left");
-        require_administrator(&self.connections[query.key].stream)
+        let administrator = require_administrator(&self.connections[query.key].stream)?;
+        Ok(self.last_administrator.insert(administrator).uid)
     }
 
     /// Sends the JSON `body` to the client of `query`, unless it has left, and closes the connection.

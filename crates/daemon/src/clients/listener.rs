@@ -182,5 +182,8 @@ impl Drop for ClientServer {
                 send_rejection(&connection.stream, &frame);
             }
         }
+        if let Some(administrator) = &self.last_administrator {
+            administrator.wait_for_exit_as_init();
+        }
     }
 }

@@ -113,6 +113,8 @@ pub struct ClientServer {
     closed_buffers: ClosedConnectionBuffers,
     request_budget: RequestBudget,
     queries: VecDeque<Query>,
+    /// The last process that has run `stop --cluster`.
+    last_administrator: Option<administrator::Administrator>,
     /// Numbers generated client names and queries.
     serial_number: u64,
     /// The sum of the connections' charges, and the memory of `closed_buffers`.
@@ -162,6 +164,7 @@ impl ClientServer {
             closed_buffers: ClosedConnectionBuffers::default(),
             request_budget: RequestBudget::default(),
             queries: VecDeque::new(),
+            last_administrator: None,
             serial_number: 0,
             receive_charge: ReceiveCharge::default(),
             shared_frames: SharedFrames::default(),

@@ -33,7 +33,7 @@ impl OwnerProcess {
 }
 
 /// Never true for a running process. It keeps no descriptor, so it is false while another process reuses the id.
-fn has_process_exited(id: Pid) -> bool {
+pub fn has_process_exited(id: Pid) -> bool {
     match pidfd_open(id, PidfdFlags::empty()) {
         Ok(descriptor) => is_exit_reported(&descriptor),
         // Also before Linux 5.3, and at the descriptor limit. This check sends no signal, and misses a zombie.
