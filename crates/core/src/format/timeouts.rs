@@ -297,6 +297,8 @@ impl Timeouts {
     /// How long a learner that is ready waits for the others.
     pub const MIN_LEARNER_WAIT: Timeout = Timeout::from_millis(300);
     pub const MAX_LEARNER_LAG: Timeout = Timeout::from_millis(3000);
+    /// The supported round trip of 60 ms between ring members, with a margin for the hosts' delays.
+    pub const MAX_MEMBER_ROUND_TRIP: Timeout = Timeout::from_millis(65);
     pub const MAX_LEARNER_SILENCE: Timeout = Timeout::from_millis(1000);
     pub const LEARNER_CHECKPOINT_INTERVAL: Timeout = Timeout::from_millis(10);
     /// How much longer a member may stall while a snapshot shares the links.

@@ -61,6 +61,7 @@ use outcomes::Outcomes;
 pub(crate) use roles::holders::Columns;
 #[cfg(test)]
 pub(crate) use roles::holders::HolderDomains;
+pub(crate) use roles::label_counts::LabelCounts;
 pub(crate) use roles::replicas::Feed;
 use roles::replicas::Replicas;
 pub(crate) use roles::spread::{HostOrder, Spread, SpreadState};

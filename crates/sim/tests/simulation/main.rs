@@ -26,6 +26,7 @@ mod history_copies;
 mod host_changes;
 mod host_scores;
 mod intake_fairness;
+mod label_spread;
 mod large_group_tables;
 mod large_ring;
 mod late_leaves;

@@ -110,6 +110,12 @@ pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, mem
         .or(witness)
 }
 
+/// A distant member slows all ordering, so it does not take the place of a host that only restarts.
+fn awaits_absent_host(context: &Context, sequencer: &Sequencer, transfer: &Transfer) -> bool {
+    sequencer.iterate_daemons().filter(|(_, daemon)| daemon.is_configured).count() < sequencer.hosts.len()
+        && context.now - transfer.started_at < context.config.settings.removal_timeout
+}
+
 impl Planner {
     pub fn begin_epoch(&mut self) {
         let Self { demotions, scores, mut exchanges, slow_since, .. } = std::mem::take(self);
@@ -269,8 +275,13 @@ impl Planner {
         let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
         // Without any other successor, a distant one is better than the end of the generation.
-        let path_delays = self.transfers.iter().map(|transfer| transfer.get_overdue_round_trip(context));
-        let max_lag = max_lag + path_delays.min().filter(|_| members.is_empty()).unwrap_or_default();
+        let needed_transfers = self.transfers.iter().filter(|transfer| {
+            members.is_empty()
+                || (self.needs_distant_learner(context, ring, sequencer, transfer)
+                    && !awaits_absent_host(context, sequencer, transfer))
+        });
+        let max_lag = max_lag
+            + needed_transfers.map(|transfer| transfer.get_overdue_round_trip(context)).min().unwrap_or_default();
         let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
         ready.extend(promoted);
         if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {
@@ -476,17 +487,52 @@ impl Planner {
         ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
     }
 
+    /// Whether the learner of `transfer` is within the supported round trip, and no nearer daemon can complete the ring,
+    /// or let it survive each failure domain.
+    fn needs_distant_learner(
+        &self,
+        context: &Context,
+        ring: &Ring,
+        sequencer: &Sequencer,
+        transfer: &Transfer,
+    ) -> bool {
+        let (round_trip, ring_size) = (transfer.get_overdue_round_trip(context), context.config.settings.ring_size);
+        let is_incomplete = ring.get_member_count() < ring_size;
+        if self.is_adding_followers
+            || round_trip.is_zero()
+            || round_trip > context.get_duration(Timeouts::MAX_MEMBER_ROUND_TRIP)
+            || !(is_incomplete || sequencer.replicas.spread.get_state() == SpreadState::Uneven)
+        {
+            return false;
+        }
+        let vacancies = Vacancies::new(sequencer, &ring.config.members, ring_size);
+        let is_alternative = |(slot, daemon): (Slot, &Daemon)| {
+            sequencer.can_join_ring(slot, false)
+                && !sequencer.is_ring_member(slot)
+                && self.transfers.iter().all(|other| other.slot != slot)
+                && !self.distant_learners.contains(&daemon.identity.incarnation)
+                && (is_incomplete || vacancies.can_reduce_dominant_domain(sequencer, slot, ring_size))
+        };
+        // A transfer whose delay the leader's own queue can explain never gives way, so no alternative would be tried.
+        transfer.channel.sender.reports_queue_delay || !sequencer.iterate_daemons().any(is_alternative)
+    }
+
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer, max_lag: Duration) {
         let (now, accepts_leaf_only) = (context.now, sequencer.needs_successor());
         let is_waiting = |(slot, daemon): (Slot, &Daemon)| {
-            sequencer.is_promotable_leaf(slot)
+            let is_waiting_follower = !self.is_adding_followers && sequencer.replicas.followers.contains(slot);
+            (sequencer.is_promotable_leaf(slot) || is_waiting_follower)
                 && (self.is_adding_followers || daemon.is_configured)
                 && self.demotions.can_promote(context, slot, daemon)
                 && self.transfers.iter().all(|transfer| transfer.slot != slot)
                 && self.distant_learners.iter().all(|&incarnation| sequencer.find_slot(incarnation) != Some(slot))
         };
-        let is_blocking = self.transfers.iter().any(|transfer| transfer.is_too_distant(context, max_lag))
-            && sequencer.iterate_daemons().any(is_waiting);
+        let is_dispensable = |transfer: &&Transfer| {
+            transfer.is_too_distant(context, max_lag) && !self.needs_distant_learner(context, ring, sequencer, transfer)
+        };
+        let dispensable_slots =
+            Vec::from_iter(self.transfers.iter().filter(is_dispensable).map(|transfer| transfer.slot));
+        let is_blocking = !dispensable_slots.is_empty() && sequencer.iterate_daemons().any(is_waiting);
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
             let can_have_role = match self.is_adding_followers {
@@ -496,7 +542,7 @@ impl Planner {
             if !can_have_role {
                 return false;
             }
-            let gives_way = is_blocking && transfer.is_too_distant(context, max_lag);
+            let gives_way = is_blocking && dispensable_slots.contains(&transfer.slot);
             if gives_way {
                 let incarnation = transfer.learner.incarnation;
                 self.distant_learners.retain(|&other| other != incarnation && sequencer.find_slot(other).is_some());
@@ -609,6 +655,9 @@ impl Planner {
         let mut affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
         affected_domains.extend(faulty.map(|peer| get_label(sequencer, peer)));
         let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
+        let distant_slots = self.distant_learners.iter().filter_map(|&incarnation| sequencer.find_slot(incarnation));
+        let distant_domains = Vec::from_iter(distant_slots.map(|slot| sequencer.get_label(slot)));
+        let is_uneven = sequencer.replicas.spread.get_state() == SpreadState::Uneven;
         while chosen.len() <= ring_size && chosen.len() < max_count {
             // A backoff never keeps the ring below its minimum.
             if chosen.len() >= min_count {
@@ -625,13 +674,32 @@ impl Planner {
                     disconnected_domains.contains(daemon.identity.failure_domain.as_str()),
                     !self.demotions.can_promote(context, slot, daemon),
                 );
-                (retry_rank, is_lagging, misfit, daemon.feed.is_none(), is_domain_affected, failure_rank, distance)
+                // A distant learner is accepted once every alternative has been tried, so those come first.
+                let distance_rank = (
+                    is_uneven
+                        && chosen.len() == ring_size
+                        && !vacancies.can_reduce_dominant_domain(sequencer, slot, ring_size),
+                    self.distant_learners.contains(&daemon.identity.incarnation),
+                    distant_domains.contains(&daemon.identity.failure_domain.as_str()),
+                );
+                (
+                    retry_rank,
+                    distance_rank,
+                    is_lagging,
+                    misfit,
+                    daemon.feed.is_none(),
+                    is_domain_affected,
+                    failure_rank,
+                    distance,
+                )
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;
             };
             let (slot, daemon) = candidates.remove(index);
-            if chosen.len() == ring_size && !vacancies.improves_complete_ring(sequencer, slot) {
+            // Two overlapping transfers to distant learners would otherwise keep a vacancy from the nearer candidates.
+            let is_vacancy_open = member_count < ring_size && !self.distant_learners.is_empty();
+            if chosen.len() == ring_size && (is_vacancy_open || !vacancies.improves_complete_ring(sequencer, slot)) {
                 break;
             }
             chosen.push(get_peer(daemon));

@@ -1,14 +1,12 @@
 //! The constraint that the failure domains put on the leader's choice of ring members. The planner chooses among the
 //! candidates that satisfy it equally well.
 
-use hashbrown::HashMap;
-
 use crate::Settings;
 use crate::base::address_spread::{TargetRanks, compute_margin, interleave_parts};
 use crate::base::daemon_set::Slot;
-use crate::base::failure_domains::{count_by_domain, interleave_domains};
+use crate::base::failure_domains::interleave_domains;
 use crate::format::ring_config::Peer;
-use crate::sequencer::{HostOrder, Sequencer};
+use crate::sequencer::{HostOrder, LabelCounts, Sequencer};
 
 /// Without labels, no exchange of a member lets the failure of a zone with this share of the hosts stop the ring.
 const MIN_TOLERATED_ZONE_PERCENT: usize = 45;
@@ -17,14 +15,17 @@ pub(super) fn get_label(sequencer: &Sequencer, peer: Peer) -> &str {
     sequencer.find_slot(peer.incarnation).map_or("", |slot| sequencer.get_label(slot))
 }
 
+fn count_labels<'a>(sequencer: &'a Sequencer, members: &[Peer], ring_size: usize) -> LabelCounts<'a> {
+    LabelCounts::new(sequencer, &Vec::from_iter(members.iter().map(|&peer| get_label(sequencer, peer))), ring_size)
+}
+
 fn get_rank(sequencer: &Sequencer, order: &HostOrder, peer: Peer) -> usize {
     sequencer.find_slot(peer.incarnation).map_or(0, |slot| order.get_rank(slot))
 }
 
 /// The failure domains in which a ring lacks members.
 pub(super) enum Vacancies<'a> {
-    /// The number of members with each label.
-    Labels(HashMap<&'a str, usize>),
+    Labels(LabelCounts<'a>),
     /// The target ranks without a member.
     Addresses(&'a HostOrder, TargetRanks),
 }
@@ -32,7 +33,7 @@ pub(super) enum Vacancies<'a> {
 impl<'a> Vacancies<'a> {
     pub fn new(sequencer: &'a Sequencer, members: &[Peer], ring_size: usize) -> Self {
         let Some(order) = sequencer.replicas.spread.get_host_order() else {
-            return Self::Labels(count_by_domain(members, |peer| get_label(sequencer, peer)));
+            return Self::Labels(count_labels(sequencer, members, ring_size));
         };
         // A ring that is complete, or takes every host, leaves no choice.
         let has_choice = (members.len() + 1..order.count_hosts()).contains(&ring_size);
@@ -44,7 +45,7 @@ impl<'a> Vacancies<'a> {
     /// Returns how badly the daemon in `slot` fits a vacancy, and a preference among those that fit equally. Lower is better.
     pub fn rate_candidate(&self, sequencer: &Sequencer, slot: Slot) -> (usize, usize) {
         match self {
-            Self::Labels(counts) => (counts.get(sequencer.get_label(slot)).copied().unwrap_or(0), 0),
+            Self::Labels(counts) => (counts.rate_further_member(sequencer.get_label(slot)), 0),
             Self::Addresses(order, targets) => {
                 let distance = targets.get_distance(order.get_rank(slot));
                 (distance.saturating_sub(compute_margin(order.count_hosts())), distance)
@@ -52,15 +53,22 @@ impl<'a> Vacancies<'a> {
         }
     }
 
-    /// Whether the daemon in `slot` should replace a member with a more frequent label.
+    /// Whether the daemon in `slot` should replace a member whose label fits worse.
     pub fn improves_complete_ring(&self, sequencer: &Sequencer, slot: Slot) -> bool {
-        let (own_count, _) = self.rate_candidate(sequencer, slot);
-        matches!(self, Self::Labels(counts) if counts.values().any(|&count| count > own_count + 1))
+        matches!(self, Self::Labels(counts) if counts.improves_ring(sequencer.get_label(slot), 1))
+    }
+
+    /// Whether the daemon in `slot` can replace a member of a domain that has half of the ring. In address order, any can.
+    pub fn can_reduce_dominant_domain(&self, sequencer: &Sequencer, slot: Slot, ring_size: usize) -> bool {
+        match self {
+            Self::Labels(counts) => counts.improves_ring(sequencer.get_label(slot), ring_size.div_ceil(2)),
+            Self::Addresses(..) => true,
+        }
     }
 
     pub fn add_member(&mut self, sequencer: &'a Sequencer, slot: Slot) {
         match self {
-            Self::Labels(counts) => *counts.entry(sequencer.get_label(slot)).or_default() += 1,
+            Self::Labels(counts) => counts.add_member(sequencer.get_label(slot)),
             Self::Addresses(order, targets) => targets.remove_occupied(&[order.get_rank(slot)]),
         }
     }
@@ -79,10 +87,10 @@ pub(super) fn select_respread(order: &HostOrder, members: &[Slot], candidates: &
 /// Whether the ring of `members` is spread as well with `successor` at `index`.
 pub(super) fn preserves_spread(sequencer: &Sequencer, members: &[Slot], index: usize, successor: Slot) -> bool {
     let Some(order) = sequencer.replicas.spread.get_host_order() else {
-        let others = [&members[..index], &members[index + 1..]].concat();
-        let count_others =
-            |slot| others.iter().filter(|&&other| sequencer.get_label(other) == sequencer.get_label(slot)).count();
-        return count_others(successor) <= count_others(members[index]);
+        let mut labels = Vec::from_iter(members.iter().map(|&slot| sequencer.get_label(slot)));
+        let member_label = labels.remove(index);
+        let counts = LabelCounts::new(sequencer, &labels, members.len());
+        return counts.rate_further_member(sequencer.get_label(successor)) <= counts.rate_further_member(member_label);
     };
     // A larger deficit would start a respread.
     let host_count = order.count_hosts();
@@ -106,8 +114,9 @@ pub(super) fn remove_surplus_members(sequencer: &Sequencer, members: &mut Vec<Pe
         *members = targets.compute_target_ring(members, |peer| get_rank(sequencer, order, peer));
     }
     while members.len() > ring_size {
-        let counts = count_by_domain(members, |peer| get_label(sequencer, peer));
-        let index = (0..members.len()).max_by_key(|&index| counts[get_label(sequencer, members[index])]);
+        let counts = count_labels(sequencer, members, ring_size);
+        let index =
+            (0..members.len()).max_by_key(|&index| counts.rate_present_member(get_label(sequencer, members[index])));
         members.remove(index.expect("the ring has a member"));
     }
 }

@@ -8,14 +8,13 @@
 //! | --- | --- |
 //! | `Settled` | There is no deficit, or the leader finds no better ring in the state `Improvable` |
 //! | `Improvable` | There is a deficit with more hosts than ever or with another list, or a part of that of `Uneven` remains |
-//! | `Uneven` | The deficit exceeds two margins. With labels: one domain has half of the ring, and can have less |
+//! | `Uneven` | The deficit exceeds two margins. With labels: one domain has half of the ring, and a candidate [fits better](LabelCounts) |
 
 use serde::{Deserialize, Serialize};
 
 use crate::base::address_spread::{TargetRanks, compute_margin, compute_tolerated_zone_size};
 use crate::base::daemon_set::Slot;
-use crate::base::failure_domains::count_by_domain;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{LabelCounts, Sequencer};
 
 /// Two or three equal zones consist of whole parts.
 const FOLLOWER_PART_COUNT: usize = 6;
@@ -150,10 +149,9 @@ impl Sequencer {
     }
 
     fn has_dominant_label(&self, members: &[Slot], candidates: &[Slot]) -> bool {
-        let counts = count_by_domain(members, |slot| self.get_label(slot));
-        let max_count = counts.values().copied().max().unwrap_or(0);
-        let can_improve = |&slot: &Slot| counts.get(self.get_label(slot)).copied().unwrap_or(0) + 1 < max_count;
-        2 * max_count >= members.len() && candidates.iter().any(can_improve)
+        let labels = Vec::from_iter(members.iter().map(|&slot| self.get_label(slot)));
+        let counts = LabelCounts::new(self, &labels, self.replicas.spread.ring_size);
+        candidates.iter().any(|&slot| counts.improves_ring(self.get_label(slot), members.len().div_ceil(2)))
     }
 
     fn compute_spread_state(&self, order: Option<&HostOrder>) -> SpreadState {
