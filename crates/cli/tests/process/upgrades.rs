@@ -1,20 +1,25 @@
 //! The upgrade procedure of `docs/operations.md`, under load, to a build with another protocol version.
 
 use std::ffi::OsString;
+use std::process::Command;
 
 use ordercast_daemon::admin::{Role, State};
 
 use crate::support::{
-    EXECUTABLE, Load, TestCluster, assert_contains, build_command, fetch_page, run_command, wait_for_value, wait_until,
+    EXECUTABLE, Load, TestCluster, assert_contains, fetch_page, run_command, wait_for_value, wait_until,
 };
 
-const NEXT_EXECUTABLE: &str = env!("CARGO_BIN_EXE_ordercast-next");
 const DAEMON_COUNT: usize = 7;
 const ROLES: [Role; 3] = [Role::RingMember, Role::Replica, Role::Leaf];
 
 /// CI also runs these tests with the release binary, which contains no code of the next version.
 fn get_old_executable() -> OsString {
     std::env::var_os("ORDERCAST_OLD_EXECUTABLE").unwrap_or(EXECUTABLE.into())
+}
+
+/// CI also upgrades the last release to this build.
+fn get_new_executable() -> OsString {
+    std::env::var_os("ORDERCAST_NEW_EXECUTABLE").unwrap_or(env!("CARGO_BIN_EXE_ordercast-next").into())
 }
 
 struct Upgrade {
@@ -65,7 +70,10 @@ impl Upgrade {
     /// Rolls back the daemon at `index`, and checks the messages on both sides.
     fn assert_old_build_is_refused(&mut self, index: usize, [old_version, next_version]: [u8; 2]) {
         self.cluster.stop_daemon(index);
-        let outcome = run_command(build_command(&["check-config"]).arg(self.cluster.get_config_path(index)), b"");
+        let outcome = run_command(
+            Command::new(get_old_executable()).arg("check-config").arg(self.cluster.get_config_path(index)),
+            b"",
+        );
         outcome.expect_failure(&[&format!("protocol_version = {next_version}: this build supports only")]);
         self.cluster.edit_config(index, |config| config.protocol_version = None);
         self.cluster.set_executable(get_old_executable());
@@ -96,10 +104,10 @@ fn rolling_upgrade_with_a_rollback_disconnects_only_the_clients_of_each_restarte
     for role in [Role::Replica, Role::Leaf, Role::RingMember] {
         let candidates = if role == Role::RingMember { &old_indices } else { &all_indices };
         let index = upgrade.find_daemon(candidates, role);
-        upgrade.restart_daemon(index, NEXT_EXECUTABLE);
+        upgrade.restart_daemon(index, get_new_executable());
         old_indices.retain(|&old_index| old_index != index);
     }
-    old_indices.into_iter().for_each(|index| upgrade.restart_daemon(index, NEXT_EXECUTABLE));
+    old_indices.into_iter().for_each(|index| upgrade.restart_daemon(index, get_new_executable()));
     upgrade.assert_version(old_version);
 
     // One daemon with the old build keeps the version, although all others propose the next one.
@@ -118,7 +126,7 @@ fn rolling_upgrade_with_a_rollback_disconnects_only_the_clients_of_each_restarte
     // A daemon that is down blocks nothing, so another one must withdraw its proposal for the restart.
     upgrade.reload_version(other_indices[0], None);
     upgrade.cluster.run_command(other_indices[0], &["wait"], b"");
-    upgrade.restart_daemon(rollback_index, NEXT_EXECUTABLE);
+    upgrade.restart_daemon(rollback_index, get_new_executable());
     upgrade.assert_version(old_version);
     [rollback_index, other_indices[0]].into_iter().for_each(|index| upgrade.reload_version(index, Some(next_version)));
     all_indices.iter().for_each(|&index| _ = upgrade.cluster.run_command(index, &["wait"], b""));
@@ -130,7 +138,7 @@ fn rolling_upgrade_with_a_rollback_disconnects_only_the_clients_of_each_restarte
 
     // These need reformations, snapshots and admissions in the next version.
     for role in ROLES {
-        upgrade.restart_daemon(upgrade.find_daemon(&all_indices, role), NEXT_EXECUTABLE);
+        upgrade.restart_daemon(upgrade.find_daemon(&all_indices, role), get_new_executable());
     }
     upgrade.assert_version(next_version);
     let Upgrade { cluster, load, restart_count } = upgrade;
