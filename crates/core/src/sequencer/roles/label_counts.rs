@@ -29,7 +29,9 @@ impl<'a> LabelCounts<'a> {
             .map(|(label, _)| label)
             .collect();
         let member_counts = count_by_domain(member_labels, |label| label);
-        Self { member_counts, minority_labels, max_minority_count: ring_size.saturating_sub(1) / 2 }
+        // A ring of one or two tolerates no crash of a member anyway, so it is only spread evenly.
+        let max_minority_count = (ring_size.saturating_sub(1) / 2).max(1);
+        Self { member_counts, minority_labels, max_minority_count }
     }
 
     pub fn get_count(&self, label: &str) -> usize {
