@@ -39,6 +39,8 @@ nonVoters:
   # A follower also stores history, up to limits.history_bytes.
   replicaEligible: true
   minReadySeconds: 5
+  # The most nodes without a daemon in an update. Failed nodes count, so keep it above their number.
+  maxUnavailable: 1
   resources:
     requests: { cpu: 250m, memory: 1536Mi }
   nodeSelector: {}

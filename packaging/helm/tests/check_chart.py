@@ -14,6 +14,8 @@ import tempfile
 import threading
 import time
 import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from control_plane import ControlPlane, wait_until
@@ -26,6 +28,8 @@ WORKLOAD_PATHS = [
 ]
 VOTER_COUNT, FOLLOWER_COUNT = 5, 2
 DAEMON_COUNT = VOTER_COUNT + len(ZONES_BY_NODE)
+GUARD_NAME = f"test-voter-{VOTER_COUNT}"
+MIN_READY_S = 2
 
 
 def assert_failure(result: subprocess.CompletedProcess[str], expected_text: str) -> None:
@@ -46,11 +50,12 @@ class ChartCheck:
         self.sent_count = 0
 
     def run_upgrade(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        values = [f"--set-file=key={self.key_path}", "--set=voters.minReadySeconds=2,nonVoters.minReadySeconds=2"]
+        values = [f"--set={component}.minReadySeconds={MIN_READY_S}" for component in ["voters", "nonVoters"]]
+        values.append(f"--set-file=key={self.key_path}")
         return self.api.run_helm("upgrade", "--install", "test", CHART, *values, *arguments)
 
     def list_daemon_pods(self) -> list[Pod]:
-        pods = list(self.nodes.pods_by_uid.values())
+        pods = [pod for pod in list(self.nodes.pods_by_uid.values()) if pod.name != GUARD_NAME]
         return [pod for pod in pods if pod.name.startswith("test-") and not pod.is_deleted.is_set()]
 
     def run_command(self, pod: Pod, *arguments: str) -> str:
@@ -69,13 +74,14 @@ class ChartCheck:
         def is_complete() -> bool:
             return sum(pod.is_ready and pod not in previous_pods for pod in self.list_daemon_pods()) == DAEMON_COUNT
 
-        def count_available_pods() -> int:
+        def is_available() -> bool:
             voters, non_voters = (self.api.send_request("GET", path)["status"] for path in WORKLOAD_PATHS)
-            return voters["availableReplicas"] + non_voters.get("numberAvailable", 0)
+            available_counts = (voters["availableReplicas"], non_voters.get("numberAvailable"))
+            return available_counts == (voters["replicas"], len(ZONES_BY_NODE))
 
         wait_until("the readiness of every new pod", is_complete)
         # An update replaces the pods that are not yet available at once.
-        wait_until("the availability of every pod", lambda: count_available_pods() == DAEMON_COUNT)
+        wait_until("the availability of every pod", is_available)
         self.run_command(self.list_daemon_pods()[0], "wait", f"--daemons={DAEMON_COUNT}")
 
     def list_statuses(self) -> list[dict]:
@@ -104,10 +110,35 @@ class ChartCheck:
                 self.api.run_helm("install", "test", CHART, "--set=key=text", f"--set={value}"), expected_text
             )
 
+    def check_rendering_without_a_cluster(self) -> None:
+        """Such a renderer cannot tell whether the voters are ready, and 1.27 ignores their minReadySeconds."""
+        result = self.api.run_helm("template", "test", CHART, "--set=key=text", "--kube-version=1.27.0")
+        for line in [f"replicas: {VOTER_COUNT + 1}\n", "initialDelaySeconds: 30\n"]:
+            assert line in result.stdout, f"expected {line!r} in {result.stdout}{result.stderr}"
+
+    def check_voters_spread_without_zones(self) -> None:
+        """The largest node attracts the pods. No pod of this namespace runs, and the taint repels the other release."""
+        for index, cpu_count in enumerate([2, 2, 2, 2, 64]):
+            self.api.add_node(f"bare-{index}", None, cpu_count, taint_key="bare")
+            self.api.send_request("PATCH", f"/api/v1/nodes/bare-{index}", {"metadata": {"labels": {"bare": "yes"}}})
+        values = "--set=key=text,voters.nodeSelector.bare=yes,voters.tolerations[0].operator=Exists"
+        result = self.api.run_helm("install", "--namespace=kube-public", "spread", CHART, values)
+        assert result.returncode == 0, result.stderr
+
+        def list_voter_nodes() -> list[str]:
+            path = "/api/v1/namespaces/kube-public/pods?labelSelector=app.kubernetes.io/component=voter"
+            pods = self.api.send_request("GET", f"{path}&fieldSelector=spec.nodeName!=")["items"]
+            return [pod["spec"]["nodeName"] for pod in pods]
+
+        wait_until("the scheduling of every voter", lambda: len(list_voter_nodes()) == VOTER_COUNT)
+        assert len(set(list_voter_nodes())) == VOTER_COUNT, f"the voters are on {list_voter_nodes()}"
+
     def check_cold_start(self) -> None:
-        self.deploy_settings("")
+        self.deploy_settings("protocol_version = 8")
+        assert not self.nodes.find_pod(GUARD_NAME), "the installation has a guard"
         for pod, status in zip(self.list_daemon_pods(), self.list_statuses(), strict=True):
-            assert status["failure_domain"] == ZONES_BY_NODE[pod.spec["nodeName"]], status
+            expected_domain = ZONES_BY_NODE[pod.spec["nodeName"]] if self.api.has_topology_labels else ""
+            assert (status["failure_domain"], status["settings"]["protocol_version"]) == (expected_domain, 8), status
             assert status["name"] == (pod.name if "-non-voter" not in pod.name else pod.spec["nodeName"]), status
             assert "Uid:\t65532\t" in Path(f"/proc/{pod.get_process_id()}/status").read_text()
             assert pod.run_probe("livenessProbe")
@@ -155,7 +186,8 @@ class ChartCheck:
         threading.Thread(target=self.send_lines, args=(sender, is_done), daemon=True).start()
         [generation] = {status["generation"] for status in self.list_statuses()}
         # With this timeout, only the proof of its predecessor's end admits the replacement of the crashed pod.
-        self.deploy_settings("removal_timeout_ms = 600000")
+        self.deploy_settings("removal_timeout_ms = 600000\nprotocol_version = 9")
+        assert {status["settings"]["protocol_version"] for status in self.list_statuses()} == {9}
         self.replace_crashed_pod("node-0")
         is_done.set()
         assert sender.process.wait() == 0
@@ -168,6 +200,54 @@ class ChartCheck:
         assert list_payloads() == list(range(self.sent_count)), "the listener has missed or repeated a message"
         assert '"is_replayed":true' in output_path.read_text().replace(" ", ""), "no message was replayed"
         assert {status["generation"] for status in self.list_statuses()} == {generation}
+
+    def find_voter(self, index: int) -> Pod:
+        pod = self.nodes.find_pod(f"test-voter-{index}")
+        assert pod
+        return pod
+
+    @contextmanager
+    def disconnect_voters(self, count: int) -> Iterator[None]:
+        pods = list(map(self.find_voter, range(count)))
+        # An incomplete ring tolerates fewer failures.
+        self.run_command(pods[0], "wait")
+        for pod in pods:
+            pod.set_link_state("down")
+        wait_until("the unreadiness of the disconnected voters", lambda: not any(pod.is_ready for pod in pods))
+        yield
+        for pod in pods:
+            pod.set_link_state("up")
+
+    def check_non_voters_stay_ready_without_a_quorum(self) -> None:
+        non_voters = [pod for pod in self.list_daemon_pods() if "-non-voter" in pod.name]
+        with self.disconnect_voters(3):
+            wait_until(
+                "the loss of the quorum", lambda: all(each["state"] != "active" for each in self.list_statuses())
+            )
+            assert all(pod.run_probe("readinessProbe") for pod in non_voters), "an update would replace all at once"
+        self.wait_for_replacement([])
+
+    def check_update_deletes_no_voter_that_the_quorum_needs(self) -> None:
+        def assert_no_deletion(pod: Pod) -> None:
+            assert not pod.is_deleted.wait(MIN_READY_S + 2), f"the update has deleted {pod.name}"
+
+        [generation] = {status["generation"] for status in self.list_statuses()}
+        next_voter, last_voter = map(self.find_voter, [VOTER_COUNT - 2, VOTER_COUNT - 1])
+        with self.disconnect_voters(2):
+            result = self.run_upgrade("--reuse-values", "--set=voters.resources.requests.cpu=2")
+            assert result.returncode == 0, result.stderr
+            assert_no_deletion(last_voter)
+            self.nodes.unready_names.add(last_voter.name)
+        wait_until("the last voter's successor", lambda: self.find_voter(VOTER_COUNT - 1) is not last_voter)
+        successor = self.find_voter(VOTER_COUNT - 1)
+        wait_until("the successor's admission", lambda: successor.run_probe("readinessProbe"))
+        # This failure begins during the update.
+        with self.disconnect_voters(2):
+            wait_until("the successor's unreadiness", lambda: not successor.run_probe("readinessProbe"))
+            self.nodes.unready_names.clear()
+            assert_no_deletion(next_voter)
+        assert json.loads(self.run_command(successor, "status", "--json"))["generation"] == generation
+        wait_until("the continuation of the update", next_voter.is_deleted.is_set)
 
     def check_fixed_voter_count(self) -> None:
         assert_failure(self.run_upgrade("--set=voters.count=7"), f"expected {VOTER_COUNT}")

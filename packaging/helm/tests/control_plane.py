@@ -30,6 +30,8 @@ class ControlPlane:
         self.config_path = directory / "kubeconfig"
         (directory / "tokens.csv").write_text(f"{self.token},admin,admin,system:masters\n")
         subprocess.run(["openssl", "genrsa", "-out", directory / "account.key"], check=True, capture_output=True)
+        help_text = subprocess.check_output(["kube-apiserver", "--help"], text=True)
+        self.has_topology_labels = "PodTopologyLabelsAdmission" in help_text
         self.start_process(
             "etcd",
             "--data-dir=etcd",
@@ -50,7 +52,7 @@ class ControlPlane:
             "--service-account-signing-key-file=account.key",
             "--service-cluster-ip-range=10.96.0.0/24",
             "--disable-admission-plugins=TaintNodesByCondition,ServiceAccount",
-            "--feature-gates=PodTopologyLabelsAdmission=true",
+            *(["--feature-gates=PodTopologyLabelsAdmission=true"] if self.has_topology_labels else []),
         )
         wait_until("the API server", self.is_ready)
         cluster = {"server": SERVER_URL, "certificate-authority": str(self.certificate_path)}
@@ -90,11 +92,13 @@ class ControlPlane:
         with opener.open(request, timeout=TIMEOUT_S) as response:
             return json.load(response)
 
-    def add_node(self, name: str, zone: str) -> None:
-        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": zone}
-        resources = {"cpu": "8", "memory": "16Gi", "pods": "110"}
+    def add_node(self, name: str, zone: str | None, cpu_count: int = 8, taint_key: str | None = None) -> None:
+        labels = {"kubernetes.io/hostname": name} | ({"topology.kubernetes.io/zone": zone} if zone else {})
+        spec = {"taints": [{"key": taint_key, "effect": "NoSchedule"}] if taint_key else []}
+        resources = {"cpu": str(cpu_count), "memory": "16Gi", "pods": "110"}
         status = {"capacity": resources, "allocatable": resources, "conditions": [{"type": "Ready", "status": "True"}]}
-        self.send_request("POST", "/api/v1/nodes", {"metadata": {"name": name, "labels": labels}, "status": status})
+        metadata = {"name": name, "labels": labels}
+        self.send_request("POST", "/api/v1/nodes", {"metadata": metadata, "spec": spec, "status": status})
 
     def run_helm(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command = ["helm", f"--kubeconfig={self.config_path}", *arguments]

@@ -44,6 +44,7 @@ class Pod:
         self.directory.mkdir()
         self.volumes = {volume["name"]: self.create_volume(volume) for volume in self.spec["volumes"]}
         (self.directory / "hosts").touch()
+        self.started_at = 0.0
         self.process: subprocess.Popen[bytes] | None = None
         self.is_ready, self.is_deleted, self.is_crash_expected = False, threading.Event(), False
 
@@ -116,6 +117,9 @@ class Pod:
         ):
             return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output_file, stderr=log_file)
 
+    def set_link_state(self, state: str) -> None:
+        run_script(f"ip link set pod{self.number} {state}")
+
     def get_process_id(self) -> int:
         assert self.process
         return int(Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text())
@@ -124,6 +128,8 @@ class Pod:
         container = self.spec["containers"][0]
         if kind not in container:
             return True
+        if time.monotonic() < self.started_at + container[kind].get("initialDelaySeconds", 0):
+            return False
         request = container[kind]["httpGet"]
         port = next(port["containerPort"] for port in container["ports"] if port["name"] == request["port"])
         connection = http.client.HTTPConnection(self.ip, port, timeout=container[kind]["timeoutSeconds"])
@@ -149,10 +155,14 @@ class Pod:
         self.report_status(False)
         for container in self.spec.get("initContainers", []):
             assert self.start_container(container).wait() == 0, f"an init container of {self.name} has failed"
-        self.process = self.start_container(self.spec["containers"][0])
-        wait_until(f"the startup probe of {self.name}", lambda: self.run_probe("startupProbe") or self.process.poll())
+        self.started_at, self.process = time.monotonic(), self.start_container(self.spec["containers"][0])
+        wait_until(
+            f"the startup probe of {self.name}",
+            lambda: self.run_probe("startupProbe") or self.process.poll() or self.is_deleted.is_set(),
+        )
         while self.process.poll() is None and not self.is_deleted.wait(0.5):
-            if (is_ready := self.run_probe("readinessProbe")) != self.is_ready:
+            is_ready = self.name not in self.nodes.unready_names and self.run_probe("readinessProbe")
+            if is_ready != self.is_ready:
                 self.report_status(is_ready)
         if self.process.poll() is None:
             os.kill(self.get_process_id(), signal.SIGTERM)
@@ -183,6 +193,8 @@ class Nodes:
     def __init__(self, api: ControlPlane, image: Image, directory: Path) -> None:
         self.api, self.images, self.directory = api, {image.name: image}, directory
         self.pods_by_uid: dict[str, Pod] = {}
+        # These pods are reported as unready, whatever their probe returns.
+        self.unready_names: set[str] = set()
         run_script("ip link add pods address 02:00:00:00:00:01 up type bridge; ip address add 10.244.0.254/24 dev pods")
         threading.Thread(target=self.synchronize_pods, daemon=True).start()
 

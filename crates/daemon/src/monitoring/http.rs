@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 
 use super::prometheus;
-use crate::admin::State;
+use crate::admin::{Metrics, State};
 use crate::config::Config;
 use crate::event_loop::{Controller, EventLoop};
 
@@ -127,20 +127,31 @@ fn read_request(mut stream: &TcpStream) -> io::Result<Option<(String, String)>> 
     }
 }
 
+/// Returns a line unless a majority of the hosts would remain after the stop of any one.
+fn describe_missing_spare(metrics: &Metrics) -> Option<String> {
+    let (active_count, host_count) = (metrics.active_host_count, metrics.configured_daemon_count);
+    (2 * active_count.saturating_sub(1) <= host_count)
+        .then(|| format!("no spare host: {active_count} of {host_count} hosts are active\n"))
+}
+
 /// Returns the status line's code and reason, the content type and the body.
 fn build_response(
     method: &str,
     target: &str,
     controller: &Controller,
 ) -> anyhow::Result<(&'static str, &'static str, String)> {
-    Ok(match (method, target.split_once('?').map_or(target, |(path, _query)| path)) {
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    Ok(match (method, path) {
         ("GET" | "HEAD", "/metrics") => {
             let metrics = controller.call_function(TIMEOUT, EventLoop::get_metrics)?;
             ("200 OK", prometheus::CONTENT_TYPE, prometheus::format_metrics(metrics))
         }
         ("GET" | "HEAD", "/healthz") => {
             let state = controller.call_function(TIMEOUT, |event_loop| event_loop.get_state())?;
-            let faults = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_faults())?;
+            let mut faults = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_faults())?;
+            if query.split('&').any(|parameter| parameter == "spare_host") {
+                faults.extend(describe_missing_spare(&controller.call_function(TIMEOUT, EventLoop::get_metrics)?));
+            }
             let status = if state == State::Active && faults.is_empty() { "200 OK" } else { "503 Service Unavailable" };
             let refusals = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_refusals())?;
             (status, TEXT_TYPE, format!("{}\n{faults}{refusals}", serde_json::to_string(&state)?.trim_matches('"')))

@@ -29,6 +29,35 @@ hosts = [
 {{ .Values.settings }}
 {{- end }}
 
+{{/*
+Not empty if the StatefulSet needs the guard: one pod beyond the voters, which is no listed host.
+An update begins with the highest ordinal, whatever the state of the other pods. So it replaces the guard first,
+and then deletes no voter until the guard is ready.
+*/}}
+{{- define "ordercast.needsGuard" -}}
+{{- $name := printf "%s-voter" .Release.Name }}
+{{- $needsGuard := false }}
+{{- if not (lookup "apps/v1" "StatefulSet" .Release.Namespace "") }}
+  {{- /* Even an empty list has keys, so this renderer cannot read the cluster. */}}
+  {{- $needsGuard = true }}
+{{- else if lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
+  {{- $pod := dict }}
+  {{- range $index := until (int .Values.voters.count) }}
+    {{- $pod = lookup "v1" "Pod" $.Release.Namespace (printf "%s-%d" $name $index) }}
+    {{- $isReady := false }}
+    {{- range dig "status" "conditions" list $pod }}
+      {{- $isReady = or $isReady (and (eq .type "Ready") (eq .status "True")) }}
+    {{- end }}
+    {{- $needsGuard = or $needsGuard (not $isReady) (dig "metadata" "deletionTimestamp" "" $pod) }}
+  {{- end }}
+  {{- /* The last voter cannot start, as after a defective update. Its replacement is harmless, and can repair it. */}}
+  {{- range dig "status" "containerStatuses" list $pod }}
+    {{- $needsGuard = and $needsGuard (not (hasKey .state "waiting")) }}
+  {{- end }}
+{{- end }}
+{{- if $needsGuard }}true{{ end }}
+{{- end }}
+
 {{/* A pod template. The caller can append keys of `spec`. */}}
 {{- define "ordercast.pod" -}}
 {{- $values := .root.Values }}
@@ -61,19 +90,31 @@ spec:
       env:
         - name: ORDERCAST_DAEMON_NAME
           valueFrom: { fieldRef: { fieldPath: {{ ternary "metadata.name" "spec.nodeName" $isVoter }} } }
-        {{- if not $isVoter }}
         - name: ORDERCAST_DAEMON_ADDRESS
           valueFrom: { fieldRef: { fieldPath: status.podIP } }
-        {{- end }}
         - name: ORDERCAST_FAILURE_DOMAIN
           valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
       ports:
         - { name: ordercast, containerPort: 4813, protocol: UDP }
         - { name: metrics, containerPort: 9813 }
-      {{- /* Only readiness depends on a quorum, which a restart cannot restore. A start can wait 75 s for DNS. */}}
-      startupProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 1, failureThreshold: 120 }
+      {{- /* No probe ends a container for a missing quorum, which a restart cannot restore. */}}
       livenessProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6 }
-      readinessProbe: { httpGet: { path: /healthz, port: metrics }, periodSeconds: 1, failureThreshold: 3 }
+      {{- if $isVoter }}
+      {{- /* A start can wait 75 s for DNS. */}}
+      startupProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 1, failureThreshold: 120 }
+      {{- /* An update examines only the pods that it has replaced, so each must report the failures of the others. */}}
+      readinessProbe:
+        httpGet: { path: "/healthz?spare_host", port: metrics }
+        periodSeconds: 1
+        failureThreshold: 1
+        {{- if semverCompare "<1.34.0-0" .root.Capabilities.KubeVersion.Version }}
+        {{- /* These versions ignore the minReadySeconds of a Parallel StatefulSet in an update. */}}
+        initialDelaySeconds: {{ $values.voters.minReadySeconds }}
+        {{- end }}
+      {{- else }}
+      {{- /* Once started, the pod stays ready, because an update replaces all unready pods of a DaemonSet at once. */}}
+      startupProbe: { httpGet: { path: /healthz, port: metrics }, periodSeconds: 1, failureThreshold: 2147483647 }
+      {{- end }}
       resources: {{ toJson $componentValues.resources }}
       securityContext:
         allowPrivilegeEscalation: false

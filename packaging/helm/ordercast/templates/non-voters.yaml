@@ -9,7 +9,7 @@ spec:
   minReadySeconds: {{ .Values.nonVoters.minReadySeconds }}
   {{- /* Two daemons cannot share the node's socket and name. */}}
   updateStrategy:
-    rollingUpdate: { maxUnavailable: 1, maxSurge: 0 }
+    rollingUpdate: { maxUnavailable: {{ .Values.nonVoters.maxUnavailable | default 1 }}, maxSurge: 0 }
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:

@@ -29,7 +29,7 @@ metadata:
     ordercast/voter-count: {{ .Values.voters.count | quote }}
 spec:
   serviceName: {{ $name }}
-  replicas: {{ .Values.voters.count }}
+  replicas: {{ add .Values.voters.count (ternary 0 1 (empty (include "ordercast.needsGuard" .))) }}
   {{- /* OrderedReady would wait for the readiness of the first voter. Updates still replace one at a time. */}}
   podManagementPolicy: Parallel
   minReadySeconds: {{ .Values.voters.minReadySeconds }}
@@ -38,12 +38,17 @@ spec:
   template:
     {{- include "ordercast.pod" $context | nindent 4 }}
       topologySpreadConstraints:
-        {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
-        - topologyKey: {{ . }}
+        {{- /* The scheduler ignores every preference on a node without a zone label, so the nodes need a requirement. */}}
+        {{- range $key, $action := dict "topology.kubernetes.io/zone" "ScheduleAnyway" "kubernetes.io/hostname" "DoNotSchedule" }}
+        - topologyKey: {{ $key }}
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: {{ $action }}
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {{- $labels | nindent 14 }}
+            {{- /* The guard must not displace a voter. */}}
+            matchExpressions:
+              - { key: statefulset.kubernetes.io/pod-name, operator: NotIn, values: [{{ $name }}-{{ $.Values.voters.count }}] }
         {{- end }}
 ---
 apiVersion: policy/v1
