@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use ordercast::{ConnectOptions, ReconnectingConnection};
 use ordercast_daemon::admin::{
-    self, ClientStatus, GroupStatus, Metrics, Query, Reply, StatusReport, SurveyEntry, Topic,
+    self, ClientStatus, GroupStatus, Metrics, Query, Reply, StatusReport, StopOutcome, SurveyEntry, Topic,
 };
 
 use crate::client::Client;
@@ -39,6 +39,7 @@ impl SocketArgs {
     define_query!(query_status, Status, Box<StatusReport>);
     define_query!(query_groups, Groups, Vec<GroupStatus>);
     define_query!(query_clients, Clients, Vec<ClientStatus>);
+    define_query!(query_stop_outcome, StopOutcome, Option<StopOutcome>);
     define_query!(query_metrics, Metrics, Box<Metrics>);
 
     pub fn allow_daemon_group(&self, connection_id: u64) -> anyhow::Result<()> {

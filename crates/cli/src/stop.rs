@@ -6,7 +6,7 @@ use std::thread;
 use anyhow::{Context, anyhow, bail, ensure};
 use ordercast::limits::DAEMON_GROUP;
 use ordercast::{Connection, Error, Event, JoinRefusal, Member, NoticeReason, ViewCause};
-use ordercast_daemon::admin::{Event as ClusterEvent, RemovalReason, State, StatusReport};
+use ordercast_daemon::admin::{Event as ClusterEvent, RemovalReason, State, StatusReport, StopOutcome};
 
 use crate::client::retry_refusals;
 use crate::escape::join_names;
@@ -23,10 +23,9 @@ pub struct StopArgs {
     cluster: bool,
 }
 
-/// What the views of `$daemons` have shown until the notice.
 #[derive(Default)]
 struct StopFailures {
-    daemon_names: Vec<String>,
+    daemon_names: BTreeSet<String>,
     /// A daemon reports the replays that it abandons by one member that it removes as a slow reader.
     client_names: Vec<String>,
 }
@@ -41,6 +40,8 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     retry_refusals(&mut connection, |connection| connection.join(DAEMON_GROUP))?;
     let answer = wait_for_join(&mut connection)?;
     let missing_names = answer.map(|snapshot| list_missing_names(&daemon, &report, &snapshot));
+    // A daemon of an earlier build refuses this query.
+    let has_outcome = daemon.query_stop_outcome().is_ok();
     daemon.request_cluster_stop()?;
     let absent_names = list_absent_names(&report);
     if !absent_names.is_empty() {
@@ -48,6 +49,11 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
         write_diagnostic(format!("ordercast: these hosts are not in the cluster, and get no request: {names}"));
     }
     let mut failures = wait_for_notice(&mut connection).context("the cluster may not have stopped")?;
+    if has_outcome {
+        let outcome = wait_for_outcome(&daemon).context("the outcome of the stop is unknown")?;
+        failures.daemon_names.extend(outcome.failed_names);
+        ensure!(outcome.has_generation_ended, "the outcome of the stop is unknown: this daemon has lost the cluster");
+    }
     let is_stopping = |state| matches!(state, State::Stopping | State::Stopped);
     while daemon.query_status().is_ok_and(|report| is_stopping(report.status.state)) {
         thread::sleep(POLL_INTERVAL);
@@ -57,8 +63,9 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     })?);
     let problems = [
         (
-            "these daemons were removed as failed, so they may still run, and their accepted sends may be lost",
-            failures.daemon_names,
+            "these daemons were removed as failed, so they may still run, their clients may lack messages, and their \
+             accepted sends may be lost",
+            Vec::from_iter(failures.daemon_names),
         ),
         (
             "these clients got slow_reader before their last events, and the logs of their daemons name any others",
@@ -69,6 +76,16 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     let messages = Vec::from_iter(problems.map(|(problem, names)| format!("{problem}: {}", join_names(names))));
     ensure!(messages.is_empty(), messages.join("; "));
     Ok(())
+}
+
+/// The daemons give their clients the backlogs after the notice, and can fail in that time too.
+fn wait_for_outcome(daemon: &SocketArgs) -> anyhow::Result<StopOutcome> {
+    loop {
+        match daemon.query_stop_outcome()? {
+            Some(outcome) => return Ok(outcome),
+            None => thread::sleep(POLL_INTERVAL),
+        }
+    }
 }
 
 /// Returns the reason of each daemon's last removal among the recent events.

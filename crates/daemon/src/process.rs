@@ -10,8 +10,8 @@ use anyhow::anyhow;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nix::sys::signal::{SigSet, Signal};
-use nix::unistd::close;
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::unistd::{Pid, close};
 use ordercast_core::status::Role;
 use sd_notify::NotifyState;
 
@@ -47,6 +47,8 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     let max_client_count = config.file.limits.max_client_count;
     let (mut event_loop, _http_server, remote) = bind_daemon(source, config)?;
 
+    // The thread below then tells systemd, as for any other stop.
+    event_loop.notify_cluster_stop = || _ = kill(Pid::this(), Signal::SIGTERM);
     let controller = event_loop.get_controller();
     spawn_thread("stop", move || {
         if stop_signals.wait().is_ok() {

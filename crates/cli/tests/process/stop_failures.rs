@@ -1,13 +1,18 @@
-//! What `stop --cluster` reports about daemons that have failed before its join of `$daemons`.
+//! What `stop --cluster` reports about daemons that fail before its join of `$daemons`, or after its notice.
 
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::symlink;
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
+use std::thread;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
 
-use crate::support::{Process, TestCluster, assert_contains, build_command, run_command};
+use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command, run_command};
+
+const BACKLOG_COUNT: usize = 250;
 
 fn start_with_non_voter() -> (TestCluster, Process) {
     let cluster = TestCluster::start(5, &["removal_timeout_ms=5000"]);
@@ -69,4 +74,68 @@ fn cluster_stop_names_a_non_voter_that_has_failed_before_it() {
     let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
     assert_contains(&outcome.stderr, &["get no request: non-voter"]);
     outcome.expect_success();
+}
+
+/// Starts the command on daemon-1, and returns once a daemon waits for its client, whose backlog fits no file.
+fn start_stop_with_backlog(reader_index: usize) -> (TestCluster, Connection, Process) {
+    let cluster = TestCluster::start(3, &["removal_timeout_ms=5000", "limits.receive_budget_bytes=25165824"]);
+    let options = ConnectOptions::new().transport(Transport::Socket).receive_limit_bytes(32 << 20);
+    let mut reader = options.connect(cluster.get_socket_path(reader_index)).unwrap();
+    reader.join("g").unwrap();
+    reader.flush(Some(TIMEOUT)).unwrap();
+    let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    for _ in 0..BACKLOG_COUNT {
+        sender.send_blocking(Service::Safe, &["g"], &[0; 64 << 10], Some(TIMEOUT)).unwrap();
+    }
+    sender.flush(Some(TIMEOUT)).unwrap();
+    let command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
+    assert!(matches!(sender.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
+    (cluster, reader, command)
+}
+
+/// Bug 4044.
+#[test]
+fn cluster_stop_waits_for_the_backlog_of_another_daemon() {
+    let (_cluster, mut reader, mut command) = start_stop_with_backlog(2);
+    // This exceeds `removal_timeout`.
+    thread::sleep(Duration::from_secs(6));
+    assert_eq!(command.child.try_wait().unwrap(), None);
+    let events = std::iter::from_fn(|| reader.receive(Some(TIMEOUT)).ok());
+    assert_eq!(events.filter(|event| matches!(event, Event::Message(_))).count(), BACKLOG_COUNT);
+    command.wait_for_exit().expect_success();
+}
+
+/// Bug 4044. The command either sees the removal, or loses the ring with that daemon, or loses its own daemon.
+#[test]
+fn cluster_stop_fails_if_a_daemon_crashes_with_a_backlog() {
+    for index in [0, 2] {
+        let (mut cluster, _reader, mut command) = start_stop_with_backlog(index);
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        let outcome = command.wait_for_exit();
+        let is_named = outcome.stderr.contains("may be lost: daemon-3");
+        outcome.expect_failure(if is_named { &[] } else { &["is unknown"] });
+    }
+}
+
+/// Bug 4120.
+#[test]
+fn cluster_stop_notifies_systemd() {
+    let mut cluster = TestCluster::start(5, &[]);
+    cluster.stop_daemon(2);
+    let notify_path = cluster.directory.path().join("notify.sock");
+    let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
+    let mut command = build_command(&["daemon", "--config"]);
+    let mut daemon = Process::start(command.arg(cluster.get_config_path(2)).env("NOTIFY_SOCKET", &notify_path));
+    cluster.run_command(2, &["wait", "--daemons", "5"], b"");
+    // The stop waits for this daemon, so the other one cannot exit before its notification.
+    cluster.pause_daemons(&[1]).unwrap();
+    let mut stop_command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
+    notify_socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut buffer = [0; 1024];
+    while !buffer.starts_with(b"STOPPING=1") {
+        notify_socket.recv(&mut buffer).expect("the daemon sends STOPPING=1");
+    }
+    cluster.send_signal(1, Signal::SIGCONT).unwrap();
+    stop_command.wait_for_exit().expect_success();
+    daemon.wait_for_exit().expect_success();
 }

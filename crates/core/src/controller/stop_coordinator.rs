@@ -78,8 +78,10 @@ impl StopCoordinator {
             return None;
         }
         let barrier_step = self.poll_barrier(context, sequencer);
-        if self.check_successor_timeout(context, sequencer, transfer_progress_at) || sequencer.is_generation_complete()
-        {
+        let is_end_due = self.check_successor_timeout(context, sequencer, transfer_progress_at)
+            || sequencer.is_generation_complete();
+        // The command takes the end for the success of every daemon that no record has removed.
+        if is_end_due && !sequencer.stops.has_unfinished_cluster_stop() {
             return Some(ControlRecord::EndGeneration);
         }
         barrier_step.map(ControlRecord::AdvanceStops)

@@ -85,10 +85,15 @@ fn has_space_for(inventory: &Inventory, segment: &Segment) -> bool {
     inventory.free_bytes >= Some(segment.get_memory_bytes() as u64)
 }
 
-/// A daemon without space discards its oldest segment, which must not be the copy.
-fn can_keep(inventory: &Inventory, segment: &Segment) -> bool {
-    has_space_for(inventory, segment)
-        || (inventory.free_bytes.is_some() && inventory.expired_position <= segment.span.after)
+/// Whether the daemon of `inventory` would not discard a copy of `segment` from `store` at once.
+fn can_keep(inventory: &Inventory, store: &HistoryStore, segment: &Segment) -> bool {
+    let last_position = segment.rows.last().map_or(segment.span.through, |row| row.position);
+    // It has a shorter history. A position that both daemons have can instead be from a third one's exit.
+    let has_expired =
+        inventory.expired_position >= last_position && inventory.expired_position > store.expired_position;
+    // A daemon without space discards its oldest segment, which must not be the copy.
+    let has_older_segment = inventory.free_bytes.is_some() && inventory.expired_position <= segment.span.after;
+    !has_expired && (has_space_for(inventory, segment) || has_older_segment)
 }
 
 /// Counts the shards of the `holders` that the daemon of `inventory` has in `span`. Its crash would also cost those copies.
@@ -128,6 +133,7 @@ impl Pass {
         &self,
         context: &Context,
         environment: &Environment,
+        store: &HistoryStore,
         (shard, span): (Shard, Span),
         segment: &Segment,
     ) -> Option<SocketAddr> {
@@ -160,7 +166,7 @@ impl Pass {
         };
         let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent || environment.is_member(address));
         targets
-            .filter(|(_, source)| can_keep(&source.inventory, segment))
+            .filter(|(_, source)| can_keep(&source.inventory, store, segment))
             .filter(|(_, source)| owner_related_count.is_none_or(|count| count_related(source) < count))
             .min_by_key(compute_rank)
             .map(|(&address, _)| address)
@@ -175,9 +181,8 @@ impl Pass {
             match (inventory, find_segment(store, shard, span).filter(|segment| segment.span.covers(span))) {
                 (_, None) => {}
                 (Some(inventory), _) if has_span(inventory, shard, span) => self.progress_at = context.now,
-                (Some(inventory), Some(segment))
-                    if can_keep(inventory, segment) && !context.check_deadline(heard_at + timeout) =>
-                {
+                (Some(inventory), Some(segment)) if !can_keep(inventory, store, segment) => {}
+                (Some(_), _) if !context.check_deadline(heard_at + timeout) => {
                     self.offers.push(offer);
                     continue;
                 }
@@ -203,7 +208,7 @@ impl Pass {
             let Some(segment) = find_segment(store, shard, span) else { continue };
             // An open segment has grown since the survey, or has ended at its last message.
             let span = Span { through: span.through.min(segment.span.through), ..span };
-            if let Some(target) = self.select_target(context, environment, (shard, span), segment) {
+            if let Some(target) = self.select_target(context, environment, store, (shard, span), segment) {
                 let (repeat_at, heard_at) = (context.now, context.now);
                 self.offers.push(OpenOffer { target, shard, span, repeat_at, heard_at, is_unowned });
             } else if is_unowned {

@@ -24,6 +24,7 @@ use crate::format::timeouts::Timeouts;
 use crate::node::absence_timer::AbsenceTimer;
 use crate::node::admission::Admission;
 use crate::node::discovery::Discovery;
+use crate::node::former_history::FormerHistory;
 use crate::node::host_change::HostChange;
 use crate::node::participant::Participant;
 use crate::node::stop::Stop;
@@ -59,6 +60,7 @@ pub(crate) struct Lifecycle {
     pub previous_generation_record: Option<GenerationRecord>,
     /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
     replaced_generation: Option<(u64, Time)>,
+    former_history: Option<FormerHistory>,
     /// That of the last generation in which this process has seen a quorum, or `u8::MAX`.
     last_protocol_version: u8,
 }
@@ -82,6 +84,7 @@ impl Lifecycle {
             host_change,
             previous_generation_record: None,
             replaced_generation: None,
+            former_history: None,
             last_protocol_version: u8::MAX,
         }
     }
@@ -226,6 +229,7 @@ impl Lifecycle {
             )));
         }
         self.is_available = false;
+        self.former_history = self.former_history.take().and_then(|each| each.poll_return(context, &mut self.phase));
         if let NodeState::Participating(participant) = &mut self.phase {
             if let Err(error) = participant.poll_output(context, &mut self.clients) {
                 error.report_cause(context);
@@ -321,6 +325,8 @@ impl Lifecycle {
             self.clients.restart_ids(context.random.u64(..));
             (self.available_at, self.notice_at) = (context.now, context.now);
         }
+        self.former_history =
+            self.former_history.take().or_else(|| FormerHistory::take_from(context, &mut participant));
         self.is_available = false;
         context.wake_now();
     }

@@ -4,6 +4,7 @@ mod absence_timer;
 pub(crate) mod admission;
 mod cpu_scores;
 pub(crate) mod discovery;
+mod former_history;
 pub(crate) mod host_change;
 pub(crate) mod lifecycle;
 pub(crate) mod participant;

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
-use crate::Time;
 use crate::clients::submission::ClientTable;
 use crate::clients::subscribers::FinalReplays;
 use crate::format::config::GenerationRecord;
@@ -20,6 +19,7 @@ use crate::format::timeouts::Timeouts;
 use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
+use crate::{Node, Time};
 
 /// The random hosts that get each report while the upstream is silent, in case every known replica has been replaced.
 const REPORT_HOST_COUNT: usize = 2;
@@ -35,6 +35,7 @@ pub(crate) struct Stop {
     /// `ClientTable::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
     final_replays: FinalReplays,
+    has_generation_ended: bool,
     report_at: Time,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
@@ -47,6 +48,7 @@ impl Stop {
             has_queued_requests: false,
             initial_discarded_count: clients.discarded_request_count,
             final_replays: FinalReplays::default(),
+            has_generation_ended: false,
             report_at: Time(0),
             handover: None,
         }
@@ -112,6 +114,14 @@ impl Stop {
     }
 }
 
+impl Node {
+    /// Whether this daemon's stop has reached the item that ends its generation. In a stop of the cluster, that follows
+    /// the removal of every daemon that has not given its clients their backlogs.
+    pub fn has_stop_ended_generation(&self) -> bool {
+        self.lifecycle.stop.as_ref().is_some_and(|stop| stop.has_generation_ended)
+    }
+}
+
 impl Lifecycle {
     pub fn request_cluster_stop(&mut self) -> Result<(), ClusterStopError> {
         let is_bound = self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum);
@@ -147,6 +157,7 @@ impl Lifecycle {
             _ if stop.is_drained(&self.clients) => return Some(NoticeReason::DaemonStopped),
             _ => return has_timed_out.then_some(NoticeReason::NoQuorum),
         };
+        stop.has_generation_ended = participant.delivery.ended_at.is_some();
         if participant.is_removed && !participant.replica.is_awaiting_successor() {
             // The handover has its own time limit, for which no client's notice waits.
             let is_notice_due = has_timed_out && stop.phase < StopPhase::Closing;

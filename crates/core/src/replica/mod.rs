@@ -254,6 +254,13 @@ impl Replica {
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.get_absence_limit()));
     }
 
+    /// Ends this incarnation's use of its part of the history, and returns that.
+    pub fn take_history_store(&mut self, context: &Context) -> HistoryStore {
+        let stage = std::mem::take(&mut self.stage);
+        self.end_stage(context, stage);
+        std::mem::take(&mut self.history_store)
+    }
+
     /// Postpones the expiry of the payloads of this daemon's last term, because their handover continues.
     pub fn keep_former_payloads(&mut self, context: &Context) {
         if let Some((_, expires_at)) = &mut self.former_exchange {

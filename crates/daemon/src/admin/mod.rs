@@ -54,6 +54,9 @@ pub enum Query {
     Survey(Topic),
     /// Submits the request to stop every daemon. Refused unless the client runs as the daemon's user or as root.
     StopCluster,
+    /// Begins to record the failures for a [`StopOutcome`], and returns that once this daemon has stopped. The daemon's
+    /// exit waits some seconds for that query. Refused for the same clients as `StopCluster`.
+    StopOutcome,
     /// Lets one connection join `$daemons` under any access rules. Refused for the same clients as `StopCluster`.
     AllowDaemonGroup {
         connection_id: u64,
@@ -72,6 +75,8 @@ pub enum Reply {
     Metrics(Box<Metrics>),
     /// By name.
     Survey(Vec<SurveyEntry>),
+    /// `None` until the daemon has stopped.
+    StopOutcome(Option<StopOutcome>),
     Done,
     Error(String),
 }
@@ -101,6 +106,14 @@ pub enum PeerFilter {
     All,
     Only(Vec<SocketAddr>),
     AllExcept(Vec<SocketAddr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopOutcome {
+    /// If false, this daemon has lost its contact to the cluster first, and `failed_names` can be incomplete.
+    pub has_generation_ended: bool,
+    /// The daemons that were removed as failed since the first [`Query::StopOutcome`].
+    pub failed_names: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

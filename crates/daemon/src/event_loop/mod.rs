@@ -17,6 +17,7 @@ mod output;
 mod process_file;
 mod restore;
 mod scheduling;
+mod stop_outcome;
 mod token_file;
 
 use std::net::SocketAddr;
@@ -90,6 +91,8 @@ pub struct EventLoop {
     /// Why the daemon began its stop by itself. It then exits with a failure, so that its supervisor starts it again.
     restart_cause: Option<String>,
     is_aborted: bool,
+    /// When the wait for a client of `History::failed_names` ends, once the node has stopped.
+    outcome_deadline: Option<Time>,
     iteration_count: u64,
     started_at: Time,
     metrics_address: Option<SocketAddr>,
@@ -105,6 +108,8 @@ pub struct EventLoop {
     maintenance: Maintenance,
     reload_error: Option<String>,
     reload_signal: Option<Arc<ReloadSignal>>,
+    /// Called when a stop of the cluster begins this daemon's stop.
+    pub notify_cluster_stop: fn(),
 }
 
 impl EventLoop {
@@ -167,6 +172,7 @@ impl EventLoop {
             is_stopping: false,
             restart_cause: None,
             is_aborted: false,
+            outcome_deadline: None,
             iteration_count: 0,
             started_at: now,
             metrics_address,
@@ -178,6 +184,7 @@ impl EventLoop {
             maintenance: Maintenance::default(),
             reload_error: None,
             reload_signal: None,
+            notify_cluster_stop: || {},
             node,
         })
     }
@@ -211,8 +218,9 @@ impl EventLoop {
         self.network.compact_idle_sessions();
     }
 
-    fn has_ended(&self) -> bool {
-        self.is_aborted || (self.is_stopping && self.node.get_state() == State::Stopped && self.clients.is_drained())
+    fn has_ended(&mut self) -> bool {
+        let has_stopped = self.is_stopping && self.node.get_state() == State::Stopped && self.clients.is_drained();
+        self.is_aborted || (has_stopped && !self.poll_outcome_wait())
     }
 
     fn run_iteration(&mut self) -> rustix::io::Result<()> {
@@ -258,7 +266,8 @@ impl EventLoop {
         self.enforce_access_requirement();
         self.apply_timeouts();
         self.answer_queries();
-        if self.node.is_stop_requested() {
+        if self.node.is_stop_requested() && !self.is_stopping {
+            (self.notify_cluster_stop)();
             self.begin_stop();
         }
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);

@@ -52,6 +52,10 @@ impl EventLoop {
                 tracing::info!(uid, "a client has requested the stop of the cluster");
                 Reply::Done
             }
+            Query::StopOutcome => {
+                self.clients.require_owner(query)?;
+                Reply::StopOutcome(self.take_stop_outcome())
+            }
             Query::AllowDaemonGroup { connection_id } => {
                 self.clients.require_owner(query)?;
                 self.clients.allow_daemon_group(connection_id)?;

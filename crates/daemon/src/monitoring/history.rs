@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 use ordercast_core::metrics::DurationRecorder;
-use ordercast_core::status::{DemotionReason, Event, Refusal};
+use ordercast_core::status::{DemotionReason, Event, Refusal, RemovalReason};
 use tracing::{error, info, warn};
 
 use super::activity::{Activity, ClientMeasurements};
@@ -30,6 +30,8 @@ pub struct History {
     pub confirmation_count: u64,
     /// The daemons that were removed, and can return at another address. `refresh_addresses` prunes it twice a second.
     pub removed_names: BTreeSet<String>,
+    /// The daemons that were removed as failed, while a client awaits the outcome of a stop.
+    pub failed_names: Option<BTreeSet<String>>,
     recent_events: VecDeque<(Time, Event)>,
 }
 
@@ -40,6 +42,9 @@ impl History {
         if let Event::Removal { daemon, reason } = &event {
             *self.removal_counts.entry(VariantName(reason).to_string()).or_default() += 1;
             self.removed_names.insert(daemon.clone());
+            if let Some(names) = self.failed_names.as_mut().filter(|_| *reason != RemovalReason::GracefulStop) {
+                names.insert(daemon.clone());
+            }
         }
         // One change of `hosts` can demote dozens of followers, which must not displace the events of faults.
         if matches!(event, Event::Demotion { reason: DemotionReason::Retired | DemotionReason::Surplus, .. }) {

@@ -187,3 +187,39 @@ fn stop_tries_every_target_for_its_last_copy() {
     assert_eq!(cluster.list_storing_hosts().len(), 3);
     cluster.simulation.finish_run();
 }
+
+/// Bug 4043. The first two restarts lower `history_ms` below the age of the messages.
+#[test]
+fn stop_does_not_repeat_copies_that_expire_at_their_targets() {
+    let mut cluster = FilledCluster::start_cluster(build_parameters(3), 1000);
+    for host in 0..2 {
+        cluster.simulation.cluster.get_config_mut(host).tuning.history_duration = 8 * SECOND;
+        cluster.restart_daemons(&[host]);
+    }
+    // A new process's clock can start at zero, which limits the age of a copy.
+    cluster.simulation.run_for(10 * SECOND);
+    let sum_copied_bytes = |cluster: &Cluster| -> u64 {
+        (0..2).map(|host| cluster.get_node(host).unwrap().get_counters().history_copied_bytes).sum()
+    };
+    let initial_bytes = sum_copied_bytes(&cluster.simulation.cluster);
+    cluster.simulation.cluster.inject_fault(Fault::Stop(vec![2]));
+    cluster.simulation.wait_until("the daemon has exited", 2 * SECOND, |each| each.get_node(2).is_none());
+    let copied_bytes = sum_copied_bytes(&cluster.simulation.cluster) - initial_bytes;
+    assert!(copied_bytes < 1000 * PAYLOAD_BYTES as u64, "{copied_bytes} bytes exceed one copy of the history");
+    cluster.simulation.finish_run();
+}
+
+/// Bug 4040. Each daemon leaves its generation and returns to it, faster than the background repair.
+#[test]
+fn daemon_keeps_its_history_across_incarnations() {
+    let mut parameters = build_parameters(3);
+    parameters.tuning.history_scale_factor = 64;
+    let mut cluster = FilledCluster::start_cluster(parameters, 300);
+    for host in 0..3 {
+        let partition = cluster.simulation.cluster.inject_fault(Fault::Partition(vec![host]));
+        cluster.simulation.run_for(12 * SECOND);
+        cluster.simulation.cluster.heal_fault(partition);
+        cluster.simulation.wait_until_formed();
+    }
+    cluster.finish_with_complete_replay();
+}

@@ -61,6 +61,13 @@ impl Participant {
         });
     }
 
+    /// Ends this incarnation, and returns its part of the history if the next one may serve that. The removal of a
+    /// replica can precede its own detection of a divergence.
+    pub fn take_history_store(&mut self, context: &Context) -> Option<HistoryStore> {
+        let may_have_diverged = self.is_removed && self.replica.get_upstream().is_some();
+        (self.has_valid_history() && !may_have_diverged).then(|| self.replica.take_history_store(context))
+    }
+
     /// Whether a daemon that its stop has removed may exit.
     pub fn has_handed_over_history(&self) -> bool {
         !self.has_valid_history() || self.history.is_handed_over()

@@ -44,6 +44,11 @@ impl Stops {
         self.is_cluster_stopping
     }
 
+    /// Whether a stop of the cluster has a daemon whose clients may still lack their backlogs.
+    pub fn has_unfinished_cluster_stop(&self) -> bool {
+        self.is_cluster_stopping && self.phases.values().any(|&phase| phase != StopPhase::Closed)
+    }
+
     pub fn get_probe_position(&self) -> Option<u64> {
         self.probe_position
     }
