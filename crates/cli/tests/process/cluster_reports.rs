@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use ordercast::{ConnectOptions, Connection, Service};
+use ordercast::{ConnectOptions, Connection, Event, Service};
 use ordercast_daemon::admin::Role;
 use serde_json::{Value, json};
 
@@ -78,7 +78,7 @@ fn latency_names_the_host_that_stalls() {
 fn hosts_ranks_the_ring_member_that_pauses_first() {
     let mut cluster = TestCluster::start(3, &["suspicion_timeout_ms=5000", "removal_timeout_ms=600000"]);
     let load = cluster.start_load();
-    // A stall omits the part of a pause before the event loop's next deadline, which is at most 0.5 s.
+    // A stall omits the part of a pause before the first datagram or deadline, which is at most 0.5 s.
     cluster.pause_daemons(&[2]).unwrap();
     sleep(Duration::from_millis(1500));
     cluster.send_signal(2, Signal::SIGCONT).unwrap();
@@ -110,4 +110,35 @@ fn status_lists_the_daemons_by_role() {
     }
     let roles = Vec::from_iter(cluster.query_status(1).unwrap().status.daemons.iter().map(|daemon| daemon.role));
     assert_eq!(roles, [Role::RingMember, Role::RingMember, Role::RingMember, Role::Leaf]);
+}
+
+/// Bug 2807. The leaf's next timer is mostly later than the end of a pause.
+#[test]
+fn leaf_counts_the_pauses_during_which_a_datagram_waits() {
+    const PAUSE_COUNT: u64 = 20;
+    let mut cluster = TestCluster::start(4, &["ring_size=3", "suspicion_timeout_ms=300"]);
+    let is_leaf = |index: &usize| cluster.query_status(*index).unwrap().status.role == Role::Leaf;
+    let leaf_index = wait_for_value("a leaf", || (0..4).find(is_leaf));
+    let [mut reader, mut sender] = [leaf_index, (leaf_index + 1) % 4].map(|index| {
+        let mut client = connect_client(&cluster, index, "member");
+        client.join("g").unwrap();
+        client.flush(Some(TIMEOUT)).unwrap();
+        client
+    });
+    let wait_for_message =
+        |client: &mut Connection| while !matches!(client.receive(Some(TIMEOUT)).unwrap(), Event::Message(_)) {};
+    let previous_count = cluster.query_metrics(leaf_index).loop_stalls.get_sample_count();
+    for _ in 0..PAUSE_COUNT {
+        // The timers that follow a delivery expire meanwhile.
+        sleep(Duration::from_millis(50));
+        cluster.pause_daemons(&[leaf_index]).unwrap();
+        sender.send(Service::Agreed, &["g"], b"").unwrap();
+        wait_for_message(&mut sender);
+        sleep(Duration::from_millis(50));
+        cluster.send_signal(leaf_index, Signal::SIGCONT).unwrap();
+        wait_for_message(&mut reader);
+    }
+    let stall_count = cluster.query_metrics(leaf_index).loop_stalls.get_sample_count() - previous_count;
+    // On a busy machine, the upstream can send some of the messages after the pause.
+    assert!(stall_count > PAUSE_COUNT / 2, "the leaf has counted {stall_count} stalls in {PAUSE_COUNT} pauses");
 }

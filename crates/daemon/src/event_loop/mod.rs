@@ -86,6 +86,8 @@ pub struct EventLoop {
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
+    /// When the last iteration has ended its reads of datagrams.
+    datagrams_read_at: Time,
     max_check_age: Duration,
     is_stopping: bool,
     /// Why the daemon began its stop by itself. It then exits with a failure, so that its supervisor starts it again.
@@ -168,6 +170,7 @@ impl EventLoop {
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,
+            datagrams_read_at: now,
             max_check_age: node_config.settings.suspicion_timeout / CHECK_AGE_DIVISOR,
             is_stopping: false,
             restart_cause: None,
@@ -238,6 +241,7 @@ impl EventLoop {
             self.read_pending_network();
         }
         let (now, has_datagrams) = self.read_datagrams(ready.network, wait_start);
+        let read_stall = self.measure_read_stall(now, deferral);
         let has_requests = ready.clients || now >= self.clients_deadline;
         if !(has_datagrams || has_requests || ready.calls || now >= self.node_deadline) {
             // The datagrams were rejected, or the shaper delays them.
@@ -247,7 +251,10 @@ impl EventLoop {
         let pause = self.clients.update_delivery_delay(now, deadline, self.node.get_state());
         if !pause.is_zero() {
             self.node.record_send_delay(now, pause);
-            self.history.loop_stalls.record_sample(pause + MAX_ITERATION_DELAY);
+        }
+        let stall = read_stall.max(pause + MAX_ITERATION_DELAY);
+        if stall > MAX_ITERATION_DELAY {
+            self.history.loop_stalls.record_sample(stall);
         }
         if has_requests || deferral.requests_until > wait_start {
             self.node.set_time(now);
@@ -345,8 +352,16 @@ impl EventLoop {
             }
         }
         network.exchange_marks(node);
-        network.take_read_delay().into_iter().for_each(|delay| node.record_read_delay(delay));
         (now, has_datagrams)
+    }
+
+    /// Returns how long a datagram has waited since the previous reads and `deferral`. That also shows a pause that ends
+    /// before the next timer, which on a leaf is distant.
+    fn measure_read_stall(&mut self, now: Time, deferral: InputDeferral) -> Duration {
+        let readable_at = std::mem::replace(&mut self.datagrams_read_at, now).max(deferral.datagrams_until);
+        let read_delay = self.network.take_read_delay().unwrap_or_default();
+        self.node.record_read_delay(read_delay);
+        read_delay.min(now - readable_at)
     }
 
     fn apply_role(&mut self) {
