@@ -20,6 +20,9 @@ Committed items are final, so a merge needs no quorum, and it only adds to what 
 The lost generation's version decides whether daemons ask each other, and every daemon answers at any time. The next generation's version decides only how it computes the cut.
 If that is 8 after a generation at 9, a cut can look outdated although it is not. The survivors that have exchanged their logs then all replace it alike.
 
+No configuration has the addresses of non-voters, and with the chart's 5 voters a loss of the ring can take every host. An item with all addresses to every daemon would be quadratic.
+So each non-voter gets up to 14 at its admission, or at the raise to version 9. Any daemon that is asked also names the last eight that have asked.
+
 ## What went wrong
 
 - **The model** had a rule that a daemon which knows of its suspension supplies nothing. Its counterexample came from a mistake in the model: with one group, no payload follows a skipped one. A unit test covers the rule now.
@@ -45,7 +48,7 @@ If that is 8 after a generation at 9, a cut can look outdated although it is not
 ## Limits
 
 - A suspended or isolated survivor has [no fix](bug-2902-suspended-survivors.md).
-- Non-voters know only the addresses of the hosts and the replicas. If none of those runs, they do not find each other.
+- If no host or replica runs, and most non-voters have failed too, the others may know no running peer.
 - A timeout and a commit can still cross, if the news of the timeout is lost for 1 s.
 - A late daemon's tail can end before a message whose discard only it has seen. Delivering that would break the promise on views instead.
 - Until a survivor has the confirmation of a suspension, or a later release, it cannot tell a cut of the suspended daemon from one of an active daemon. A release could wait for the confirmation too, at one more round after every change.

@@ -147,6 +147,8 @@ pub(crate) enum ClusterItem {
     /// See `sequencer/tail.rs` for both.
     TailProposal(TailCut),
     TailCommit(TailCut),
+    /// To a non-voter, from protocol version 9: some others, which it can ask for their tails if no host runs.
+    TailPeers(Vec<SocketAddr>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -20,6 +20,10 @@ use crate::format::host_list::HostList;
 use crate::format::item::ClusterItem;
 use crate::format::tail::{SafePrefix, StreamEnd, TAIL_EXCHANGE_VERSION, TailCut, TailVote};
 
+/// A non-voter learns of those at these distances in the cyclic order of the slots, in both directions. Of two adjacent
+/// ones, the later admitted therefore knows the other, and the longer distances keep the paths between all of them short.
+const PEER_DISTANCES: [usize; 7] = [1, 2, 4, 16, 64, 256, 1024];
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) enum TailDecision {
     #[default]
@@ -67,6 +71,7 @@ impl Sequencer {
 
     /// Follows the admission of the daemon in `slot`.
     pub(super) fn record_tail_vote(&mut self, slot: Slot) {
+        self.send_tail_peers(Some(slot));
         match self.tail_decision {
             TailDecision::Idle
                 if self.iterate_daemons().any(|(_, daemon)| self.needs_cut(&daemon.identity.tail_vote)) =>
@@ -76,6 +81,26 @@ impl Sequencer {
             TailDecision::Idle | TailDecision::Collecting => {}
             TailDecision::Proposed { cut, .. } => self.emit_tail_proposal(cut, Some(slot)),
             TailDecision::Committed(cut) => self.emit_cluster_item(ClusterItem::TailCommit(cut), Some(slot)),
+        }
+    }
+
+    /// Emits to the daemon in `slot` if that is a non-voter, or else to each one.
+    pub(super) fn send_tail_peers(&mut self, slot: Option<Slot>) {
+        if self.get_settings().protocol_version < TAIL_EXCHANGE_VERSION
+            || slot.is_some_and(|slot| self.get_daemon(slot).is_configured)
+        {
+            return;
+        }
+        let non_voters = self.iterate_daemons().filter(|(_, daemon)| !daemon.is_configured);
+        let non_voters = Vec::from_iter(non_voters.map(|(slot, daemon)| (slot, daemon.identity.address)));
+        let count = non_voters.len();
+        for (index, &(recipient, _)) in non_voters.iter().enumerate() {
+            if count > 1 && slot.is_none_or(|slot| slot == recipient) {
+                let distances = PEER_DISTANCES.into_iter().take_while(|&distance| 2 * distance <= count);
+                let indexes = distances.flat_map(|distance| [index + distance, index + count - distance]);
+                let addresses = indexes.map(|index| non_voters[index % count].1).collect();
+                self.emit_cluster_item(ClusterItem::TailPeers(addresses), Some(recipient));
+            }
         }
     }
 

@@ -123,6 +123,8 @@ pub(crate) struct Delivery {
     pub max_lease: std::time::Duration,
     pub large_groups: LargeGroups,
     safe_payloads: SafePayloads,
+    /// See [`ClusterItem::TailPeers`].
+    tail_peers: Vec<SocketAddr>,
     frame_buffer: Vec<u8>,
     /// Items that are acknowledged but not handled. One suspension can cause a million views here, and the safe messages
     /// of other daemons must not wait for those.
@@ -455,6 +457,7 @@ impl Delivery {
             ClusterItem::MembershipChange(change) => self.safe_payloads.apply_change(change, self.is_suspended),
             ClusterItem::TailProposal(cut) => clients.tail.handle_proposal(cut),
             ClusterItem::TailCommit(cut) => clients.tail.handle_commit(context.output, cut),
+            ClusterItem::TailPeers(addresses) => self.tail_peers = addresses,
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::SendDelay { daemon, delay_ms } => {
                 context.output.report_send_delay(&daemon, std::time::Duration::from_millis(delay_ms.into()))

@@ -70,15 +70,17 @@ impl Delivery {
         self.safe_payloads.summarize_log() == log.exported_summary
     }
 
-    /// Returns the other hosts and replicas, in an order that starts elsewhere on each daemon. It is `None` if those can
-    /// lack the exchange.
+    /// Returns the other daemons with a known address, in an order that starts elsewhere on each daemon. It is `None` if
+    /// those can lack the exchange.
     pub fn list_tail_peers(&self, context: &Context) -> Option<Vec<SocketAddr>> {
         if self.settings.state.current.protocol_version < TAIL_EXCHANGE_VERSION {
             return None;
         }
         let replicas = self.ring.iter().flat_map(|ring| &ring.members).chain(&self.followers);
         let hosts = context.config.hosts.iter().filter_map(|host| host.address);
-        let addresses = BTreeSet::from_iter(replicas.map(|&(_, address)| address).chain(hosts));
+        let addresses = BTreeSet::from_iter(
+            replicas.map(|&(_, address)| address).chain(hosts).chain(self.tail_peers.iter().copied()),
+        );
         let mut peers = Vec::from_iter(addresses.into_iter().filter(|&address| address != context.config.address));
         let first_index = peers.partition_point(|&address| address < context.config.address);
         peers.rotate_left(first_index);

@@ -1,7 +1,7 @@
 //! Merges a daemon's [`TailLog`] with those of the other survivors, from the ring's silence until after the notices.
 //!
-//! A daemon asks the hosts and the replicas in turn. Each of those refers it to the last daemons that have asked, even
-//! after a restart, so non-voters find each other too. Only the asking daemon keeps state for a transfer.
+//! A daemon asks those whose addresses it has, in turn. Each of them refers it to the last daemons that have asked, even
+//! after a restart, so any two non-voters meet through a host. Only the asking daemon keeps state for a transfer.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -22,7 +22,7 @@ const MAX_PAGE_BYTES: usize = 8 << 10;
 pub(crate) struct LogExchange {
     pub generation: u64,
     pub log: TailLog,
-    /// The other hosts and replicas. `None` if the generation's protocol version has no exchange.
+    /// The daemons with a known address. `None` if the generation's protocol version has no exchange.
     peers: Option<Vec<SocketAddr>>,
     /// Where the rounds continue in `peers`.
     peer_index: usize,

@@ -119,8 +119,11 @@ impl Sequencer {
     }
 
     fn announce_settings(&mut self, state: SettingsState) {
-        self.settings.state = state;
+        let previous_version = std::mem::replace(&mut self.settings.state, state).current.protocol_version;
         self.emit_cluster_item(ClusterItem::Settings(state), None);
         self.settings.changed_position = self.position;
+        if previous_version != state.current.protocol_version {
+            self.send_tail_peers(None);
+        }
     }
 }

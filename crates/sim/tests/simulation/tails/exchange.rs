@@ -83,9 +83,14 @@ fn survivors_without_a_majority_deliver_the_releases_that_one_of_them_knows() {
     assert_eq!(count_messages_of_a_minority(Setup::new()), [1; 4]);
 }
 
+/// The survivors are non-voters, which the generation has admitted at version 8.
 #[test]
 fn exchange_begins_with_protocol_version_9() {
-    let start_cluster = || Setup::with_parameters(|parameters| parameters.settings.protocol_version = 8);
+    let start_cluster = || {
+        Setup::with_parameters(|parameters| {
+            (parameters.settings.protocol_version, parameters.configured_host_count) = (8, 3)
+        })
+    };
     assert_eq!(count_messages_of_a_minority(start_cluster()), [1, 1, 0, 0]);
     let mut setup = start_cluster();
     let cluster = &mut setup.simulation.cluster;
@@ -110,14 +115,30 @@ fn survivors_use_no_cut_after_the_timeout_of_one_of_them() {
     assert_eq!(setup.finish_run(), (vec![0; 6], 0));
 }
 
-/// All hosts crash. The one that restarts knows nothing, and is no majority.
+/// Of 60 non-voters, only leaves 0 and 1 have the release of a message. All hosts crash.
+fn start_without_hosts() -> Setup {
+    let mut setup =
+        Setup::with_parameters(|parameters| (parameters.host_count, parameters.configured_host_count) = (63, 3));
+    setup.send_message_without_release(2..60);
+    setup.crash_ring();
+    setup
+}
+
+#[test]
+fn non_voters_find_each_other_without_a_running_host() {
+    assert_eq!(start_without_hosts().finish_run(), (vec![1; 60], 58));
+}
+
+/// Few non-voters survive, so they know no running peer. The host that restarts knows nothing, and is no majority.
 #[test]
 fn non_voters_find_each_other_through_a_restarted_host() {
-    let mut setup = Setup::with_parameters(|parameters| parameters.configured_host_count = 3);
-    setup.send_message_without_release(2..6);
-    setup.crash_ring();
+    let mut setup = start_without_hosts();
+    let survivor_indexes = [0, 20, 35, 50];
+    let lost_indexes = (0..60).filter(|index| !survivor_indexes.contains(index));
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(lost_indexes.map(|index| setup.leaves[index]).collect()));
     setup.simulation.cluster.start_daemon(setup.ring[0]);
-    assert_eq!(setup.finish_run(), (vec![1; 6], 4));
+    let (message_counts, _) = setup.finish_run();
+    assert_eq!(survivor_indexes.map(|index| message_counts[index]), [1; 4]);
 }
 
 /// The other survivors have given their notices when leaf 5 continues.
