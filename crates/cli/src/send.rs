@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use nix::poll::{PollFd, PollFlags, poll};
+use ordercast::wire::lease::GROUP_SUFFIX;
 use ordercast::{ConnectOptions, Error, ReconnectingEvent, Service};
 
 use crate::client::{Client, warn_about_reconnection};
@@ -57,6 +58,9 @@ pub fn run_send(args: SendArgs) -> anyhow::Result<()> {
             "warning: {group:?} is taken as a group, not as a member's name. \
              Pass a member's address from `listen --addresses`, or such a group with --group"
         ));
+    }
+    if let Some(group) = args.groups.iter().chain(&args.literal_groups).find(|group| group.ends_with(GROUP_SUFFIX)) {
+        bail!("group {group:?} ends with {GROUP_SUFFIX:?}, which is reserved");
     }
     let options = args.timeout.into_iter().fold(ConnectOptions::new(), ConnectOptions::timeout);
     let mut sender = Sender {

@@ -16,6 +16,12 @@ pub const REMOVED_CANDIDATE_ID: u64 = 0;
 /// Tokens fit in a signed 64-bit integer, such as a database column.
 const MAX_TOKEN: u64 = i64::MAX as u64;
 
+/// No prefix subscriber gets the messages of such a group, which only the candidates' libraries can interpret.
+#[inline]
+pub fn is_election_group(name: &[u8]) -> bool {
+    name.ends_with(GROUP_SUFFIX.as_bytes())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseMessage {
     pub token: u64,

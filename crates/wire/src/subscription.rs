@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::cursor::Cursor;
 use crate::event::{Message, define_byte_enum};
 use crate::frame::{split_frame, write_frame};
+use crate::lease::is_election_group;
 use crate::limits::{DAEMON_GROUP, DIRECT_ADDRESS_PREFIX};
 use crate::reader::{DecodeError, Reader, write_name};
 use crate::session::JoinRefusal;
@@ -32,7 +33,7 @@ impl<'a> Prefix<'a> {
     /// A group's shard is the CRC-32 of its name, modulo `shard_count`. No prefix matches a reserved name.
     pub fn matches_group(&self, group: &str) -> bool {
         let is_reserved = group == DAEMON_GROUP || group.starts_with(DIRECT_ADDRESS_PREFIX);
-        if is_reserved || !group.starts_with(self.prefix) {
+        if is_reserved || is_election_group(group.as_bytes()) || !group.starts_with(self.prefix) {
             return false;
         }
         crc32fast::hash(group.as_bytes()) % self.shard_count == self.shard_index

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use ordercast_wire::event::{Members, View, ViewCause};
 use ordercast_wire::frame::{HEADER_BYTES, split_frame};
+use ordercast_wire::lease::is_election_group;
 use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
@@ -209,7 +210,7 @@ impl Groups {
     ) -> bool {
         let (mut source_count, mut is_addressed) = (0, false);
         for name in route.iterate_names() {
-            if !self.subscribers.is_empty() {
+            if !self.subscribers.is_empty() && !is_election_group(name) {
                 self.subscribers.for_each_match(name, |recipients| {
                     selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
                     source_count += 1;

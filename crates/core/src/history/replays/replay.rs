@@ -2,6 +2,7 @@
 
 use hashbrown::HashSet;
 use ordercast_wire::frame::HEADER_BYTES;
+use ordercast_wire::lease::is_election_group;
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
 use ordercast_wire::subscription::{HistoryGap, Target};
 
@@ -86,7 +87,8 @@ impl Replay {
 
     /// The hashes can collide, so only the names decide.
     fn is_match(&self, message: &Message, frame: &[u8]) -> bool {
-        let has_target = |name| self.names.contains(name) || self.matcher.has_prefix(name);
+        let has_target =
+            |name| self.names.contains(name) || (self.matcher.has_prefix(name) && !is_election_group(name));
         self.matcher.match_key(message.name_key) != Some(false)
             && Route::decode(&frame[HEADER_BYTES + size_of::<u64>()..])
                 .is_ok_and(|route| route.iterate_names().any(has_target))
