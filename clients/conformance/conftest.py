@@ -98,7 +98,7 @@ def connect_client(executables, implementation):
         build_driver(implementation)
     clients = []
 
-    def start_driver(socket_path, implementation=implementation, command="connect", **options):
+    def start_driver(socket_path, implementation=implementation, command="connect", command_prefix=(), **options):
         language, _, variant = implementation.partition("-")
         if language == "rust":
             driver_command = [executables["conformance_driver"], variant]
@@ -106,7 +106,7 @@ def connect_client(executables, implementation):
             driver_command = [sys.executable, DIRECTORY / "python_driver.py", variant]
         else:
             driver_command = build_driver(implementation)
-        clients.append(Client(driver_command))
+        clients.append(Client([*command_prefix, *driver_command]))
         clients[-1].connect(socket_path, command=command, **options)
         return clients[-1]
 

@@ -5,7 +5,9 @@ import os
 import random
 import signal
 import socket
+import struct
 import subprocess
+import tempfile
 import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
@@ -14,6 +16,7 @@ from pathlib import Path
 TIMEOUT = 60
 # Below Linux's ephemeral range, so that the kernel does not assign the port of a stopped daemon to another socket.
 PORTS = range(16384, 32768)
+MOCK_GENERATION = 7
 
 
 def wait_until(condition):
@@ -102,6 +105,36 @@ class Cluster:
             self.kill_daemon(index)
             self.delete_token_file(index)
         self.port_locks.close()
+
+
+def read_frame(reader):
+    return reader.read(int.from_bytes(reader.read(4), "little"))
+
+
+def write_frame(stream, frame):
+    stream.sendall(struct.pack("<I", len(frame)) + frame)
+
+
+@contextmanager
+def create_listener():
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/d.sock", family=socket.AF_UNIX) as listener,
+    ):
+        listener.settimeout(TIMEOUT)
+        yield listener
+
+
+@contextmanager
+def accept_client(listener, connection_id, silence_timeout=TIMEOUT):
+    """Completes the handshake as a mock daemon, and yields the socket and its reader."""
+    with listener.accept()[0] as stream, stream.makefile("rb") as reader:
+        stream.settimeout(TIMEOUT)
+        capabilities = read_frame(reader)[-4:]
+        limits = (2 << 20, 8 << 20, 1000 * silence_timeout)
+        welcome = struct.pack("<BQIII4p4sQ", 0x20, connection_id, *limits, b"c@d", capabilities, MOCK_GENERATION)
+        write_frame(stream, welcome)
+        yield stream, reader
 
 
 class ClientError(Exception):

@@ -2,15 +2,13 @@
 
 import socket
 import struct
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import ordercast
 import pytest
 
-from support import TIMEOUT, ClientError
+from support import TIMEOUT, ClientError, accept_client, create_listener, read_frame, write_frame
 from test_resumption import list_messages, open_resuming_client, receive_until, send_messages
 
 pytestmark = pytest.mark.requires("resumption")
@@ -107,34 +105,10 @@ def test_partly_written_send_succeeds_only_on_the_next_connection(cluster, conne
         assert observer.receive(TIMEOUT).payload == LARGE_PAYLOAD
 
 
-def read_frame(reader):
-    return reader.read(int.from_bytes(reader.read(4), "little"))
-
-
-def write_frame(stream, frame):
-    stream.sendall(struct.pack("<I", len(frame)) + frame)
-
-
-@contextmanager
-def accept_client(listener, connection_id):
-    """Completes the handshake as a mock daemon, and yields the socket and its reader."""
-    with listener.accept()[0] as stream, stream.makefile("rb") as reader:
-        stream.settimeout(TIMEOUT)
-        capabilities = read_frame(reader)[-4:]
-        limits = (2 << 20, 8 << 20, 1000 * TIMEOUT)
-        write_frame(stream, struct.pack("<BQIII4p4sQ", 0x20, connection_id, *limits, b"c@d", capabilities, 7))
-        yield stream, reader
-
-
 @pytest.mark.requires("socket")
 def test_flush_waits_for_a_resend_that_a_connection_has_left_incomplete(connect_client):
     """Bug 2710: it succeeded, because that connection had confirmed all of its complete requests."""
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        socket.create_server(f"{directory}/d.sock", family=socket.AF_UNIX) as listener,
-        ThreadPoolExecutor() as pool,
-    ):
-        listener.settimeout(TIMEOUT)
+    with create_listener() as listener, ThreadPoolExecutor() as pool:
         client = open_resuming_client(connect_client, listener.getsockname())
         flush = pool.submit(lambda: (client.send(["g"], LARGE_PAYLOAD), client.flush()))
         with accept_client(listener, 1) as (stream, reader):

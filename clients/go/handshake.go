@@ -17,9 +17,14 @@ const dialRetryInterval = 10 * time.Millisecond
 func openChannel(ctx context.Context, o *options, notifier *notifier) (*channel, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.connectTimeout)
 	defer cancel()
-	connection, err := dialSocket(ctx, o.socketPath)
+	socketPath := o.socketPath
+	if socketPath == "" {
+		// A daemon's first start can change the default.
+		socketPath = GetDefaultSocketPath()
+	}
+	connection, err := dialSocket(ctx, socketPath)
 	if err != nil {
-		return nil, &ConnectError{o.socketPath, err}
+		return nil, &ConnectError{socketPath, err}
 	}
 	var answer welcome
 	exchangeResult := make(chan error, 1)
@@ -31,7 +36,7 @@ func openChannel(ctx context.Context, o *options, notifier *notifier) (*channel,
 	select {
 	case err = <-exchangeResult:
 	case <-ctx.Done():
-		err = &ConnectError{o.socketPath, ctx.Err()}
+		err = &ConnectError{socketPath, ctx.Err()}
 	}
 	var socket *socket
 	if err == nil {

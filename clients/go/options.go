@@ -22,7 +22,7 @@ type options struct {
 	capabilities        uint32
 }
 
-// WithSocketPath sets the daemon's socket. The default is [GetDefaultSocketPath].
+// WithSocketPath sets the daemon's socket. The default is [GetDefaultSocketPath] at each attempt to connect.
 func WithSocketPath(socketPath string) Option {
 	return func(o *options) error {
 		if socketPath == "" {
@@ -120,7 +120,6 @@ func GetDefaultSocketPath() string {
 
 func applyOptions(list []Option) (options, error) {
 	result := options{
-		socketPath:          GetDefaultSocketPath(),
 		receivesOwnMessages: true,
 		tracksViews:         true,
 		connectTimeout:      10 * time.Second,

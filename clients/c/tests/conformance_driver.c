@@ -215,9 +215,11 @@ static ordercast_status open_connection(json_object *command, bool is_reconnecti
     ordercast_options *options = ordercast_create_options();
     json_object *limit_bytes = json_object_object_get(command, "receive_limit_bytes");
     json_object *receives_own_messages = json_object_object_get(command, "receive_own_messages");
-    const char *name = get_text(command, "name");
+    const char *name = get_text(command, "name"), *socket_path = get_text(command, "socket_path");
     REQUIRE_OK(ordercast_set_transport(options, transport));
-    REQUIRE_OK(ordercast_set_socket_path(options, get_text(command, "socket_path")));
+    if (socket_path != NULL) {
+        REQUIRE_OK(ordercast_set_socket_path(options, socket_path));
+    }
     REQUIRE_OK(ordercast_set_own_messages(options, json_object_get_boolean(receives_own_messages)));
     REQUIRE_OK(ordercast_set_resume(options, json_object_get_boolean(json_object_object_get(command, "resume"))));
     if (limit_bytes != NULL) {

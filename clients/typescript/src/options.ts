@@ -8,7 +8,7 @@ const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 
 /** The settings of a connection. */
 export interface ConnectOptions {
-  /** The daemon's socket, by default `getDefaultSocketPath()`. */
+  /** The daemon's socket, by default `getDefaultSocketPath()` at each attempt to connect. */
   socketPath?: string | undefined;
   /** 1 to 64 bytes without `@`, unique among the daemon's open connections. By default it is generated. */
   name?: string | undefined;
@@ -34,9 +34,9 @@ export interface SendOptions extends WaitOptions {
 
 /** Validates `options`, and applies the defaults. */
 export function createConnectTarget(options: ReconnectOptions, isReconnecting: boolean): ConnectTarget {
-  const { socketPath = getDefaultSocketPath(), timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS } = options;
+  const { socketPath, timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS } = options;
   if (options.resume && !isReconnecting) throw new RangeError("resume is true, which needs a ReconnectingConnection");
-  validateSocketPath(socketPath);
+  validateSocketPath(socketPath ?? getDefaultSocketPath());
   validateWaitOptions({ timeoutMs });
   return { socketPath, hello: encodeHello(options, isReconnecting), timeoutMs };
 }

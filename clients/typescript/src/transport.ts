@@ -7,7 +7,7 @@
 
 import { ConnectError, DaemonLostError, DaemonSilentError, TimeoutError } from "./errors.js";
 import { Session } from "./session.js";
-import { NonBlockingSocket } from "./socket.js";
+import { getDefaultSocketPath, NonBlockingSocket } from "./socket.js";
 import { MAX_TIMER_MS } from "./waits.js";
 
 const CONNECT_RETRY_INTERVAL_MS = 10;
@@ -20,7 +20,8 @@ const IMMEDIATE_RETRY_DURATION_MS = 0.5;
 const MAX_WRITE_RETRY_DELAY_MS = 10;
 
 export interface ConnectTarget {
-  readonly socketPath: string;
+  /** Undefined selects the default at each attempt, because a daemon's first start can change that. */
+  readonly socketPath: string | undefined;
   readonly hello: Buffer;
   readonly timeoutMs: number;
 }
@@ -37,6 +38,7 @@ export class Transport {
   /** Whether the daemon accepts no more frames. */
   isWriteClosed = false;
 
+  #socketPath = "";
   #socket: NonBlockingSocket | undefined;
   #partialFrame: Buffer | undefined;
   #partialOffset = 0;
@@ -68,7 +70,8 @@ export class Transport {
   }
 
   startConnection(): void {
-    const { timeoutMs } = this.target;
+    const { socketPath = getDefaultSocketPath(), timeoutMs } = this.target;
+    this.#socketPath = socketPath;
     this.#socket = this.#openSocket();
     if (timeoutMs !== Infinity) this.#timeoutTimer = setTimeout(() => this.#expireHandshake(), timeoutMs);
   }
@@ -118,7 +121,8 @@ export class Transport {
   }
 
   #openSocket(): NonBlockingSocket {
-    const { socketPath, hello } = this.target;
+    const { hello } = this.target;
+    const socketPath = this.#socketPath;
     return new NonBlockingSocket(socketPath, {
       // A failed write is not an error yet, because a REJECT can be readable.
       handleConnect: () => this.startFrame(hello),
@@ -156,8 +160,8 @@ export class Transport {
   #expireHandshake(): void {
     this.readSocket();
     if (this.session.member === undefined) {
-      const { socketPath, timeoutMs } = this.target;
-      const subject = `the daemon at ${JSON.stringify(socketPath)}`;
+      const { timeoutMs } = this.target;
+      const subject = `the daemon at ${JSON.stringify(this.#socketPath)}`;
       this.endConnection(new TimeoutError(`${subject} did not answer within timeoutMs = ${timeoutMs}`));
     }
     this.listener.handleChange();
@@ -194,7 +198,8 @@ export class Transport {
       this.session.handleWrittenFrame(frame);
     } else {
       this.#partialFrame = frame;
-      this.#lastProgressTime = performance.now();
+      // A paused daemon's socket takes the first bytes too, so they count only while no heartbeat is read.
+      if (offset > 0 || this.session.isReceiveBufferFull) this.#lastProgressTime = performance.now();
       this.#scheduleWriteRetry();
     }
     return true;

@@ -177,11 +177,7 @@ impl Replica {
     }
 
     fn iterate_replicas(&self) -> impl Iterator<Item = &Member> {
-        self.connection
-            .get_connection()
-            .and_then(|connection| connection.get_members(REPLICA_GROUP))
-            .into_iter()
-            .flatten()
+        self.connection.get_members(REPLICA_GROUP).into_iter().flatten()
     }
 
     fn is_own_id(&self, connection_id: u64) -> bool {

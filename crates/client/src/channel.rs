@@ -283,7 +283,7 @@ impl Channel {
                 QueueError::Closed => Error::Closing,
                 error => Error::Io(io::Error::other(error)),
             }),
-            Carrier::Socket(socket) => socket.send_frame(&self.stream, head, tail),
+            Carrier::Socket(socket) => socket.send_frame(&self.stream, &mut self.liveness, head, tail),
         }
     }
 
@@ -305,7 +305,7 @@ impl Channel {
         match &mut self.carrier {
             Carrier::SharedMemory(memory) => memory.request_confirmation_wakeup(confirmed_bytes),
             Carrier::Socket(socket) => {
-                socket.request_credit(&self.stream, sent_bytes, self.refused_count);
+                socket.request_credit(&self.stream, &mut self.liveness, sent_bytes, self.refused_count);
                 socket.read_credit(&self.stream, confirmed_bytes)?;
             }
         }

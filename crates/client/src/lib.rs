@@ -48,6 +48,8 @@ pub use connection::{Connection, RawDescriptors};
 pub use error::{Error, Refusal, Result};
 pub use event::{Event, Member, Message, View};
 use example::example;
+#[doc(hidden)]
+pub use fork::ProcessToken;
 pub use handshake::query_daemon;
 pub use options::{ConnectOptions, get_default_socket_path};
 pub use ordercast_wire as wire;

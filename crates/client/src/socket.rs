@@ -91,7 +91,6 @@ pub struct SocketChannel {
     /// Whether the socket has taken a frame since the last [`SocketChannel::read_heartbeats`].
     has_written: bool,
     receive_limit_bytes: usize,
-    silence_timeout: Duration,
 }
 
 impl SocketChannel {
@@ -114,7 +113,6 @@ impl SocketChannel {
             flush_bytes: 0,
             has_written: false,
             receive_limit_bytes: welcome.receive_limit_bytes as usize,
-            silence_timeout: Duration::from_millis(welcome.silence_timeout_ms.into()),
         })
     }
 
@@ -186,7 +184,7 @@ impl SocketChannel {
     /// Writes the frame `head` + `tail` to the kernel, entirely or not at all, so that it survives this process.
     ///
     /// After a partial write it waits for the daemon, which reads a whole send window ahead even when it is full.
-    pub fn send_frame(&mut self, stream: &UnixStream, head: &[u8], tail: &[u8]) -> Result<()> {
+    pub fn send_frame(&mut self, stream: &UnixStream, liveness: &mut Liveness, head: &[u8], tail: &[u8]) -> Result<()> {
         let mut slices = &mut [IoSlice::new(head), IoSlice::new(tail)][..];
         let mut is_started = false;
         while !slices.is_empty() {
@@ -197,7 +195,7 @@ impl SocketChannel {
                 }
                 Err(Errno::PIPE | Errno::CONNRESET) => return Err(Error::Closing),
                 Err(Errno::AGAIN) if !is_started => return Err(Error::Refused(Refusal::SendWindowFull)),
-                Err(Errno::AGAIN) if self.wait_until_writable(stream) => {}
+                Err(Errno::AGAIN) if self.wait_until_writable(stream, liveness) => {}
                 Err(error) if !is_started => return Err(Error::Io(error.into())),
                 Err(error) => {
                     // The daemon would take a later frame for the rest of this one.
@@ -211,11 +209,17 @@ impl SocketChannel {
     }
 
     /// Asks for a credit that covers `sent_bytes`. If the socket is full, its next edge causes another call.
-    pub fn request_credit(&mut self, stream: &UnixStream, sent_bytes: u64, refused_count: u64) {
+    pub fn request_credit(
+        &mut self,
+        stream: &UnixStream,
+        liveness: &mut Liveness,
+        sent_bytes: u64,
+        refused_count: u64,
+    ) {
         if self.flush_bytes < sent_bytes {
             let mut frame = Vec::new();
             ClientFrame::Flush { refused_count }.write(&mut frame);
-            if self.send_frame(stream, &frame, &[]).is_ok() {
+            if self.send_frame(stream, liveness, &frame, &[]).is_ok() {
                 self.flush_bytes = sent_bytes;
             }
         }
@@ -227,8 +231,12 @@ impl SocketChannel {
     }
 
     /// Returns false if the daemon neither reads nor writes for the silence timeout.
-    fn wait_until_writable(&mut self, stream: &UnixStream) -> bool {
-        let mut liveness = Liveness::new(self.silence_timeout, Instant::now());
+    fn wait_until_writable(&mut self, stream: &UnixStream, liveness: &mut Liveness) -> bool {
+        // Beyond the receive limit no heartbeat is read, so the timeout starts with the blocked write.
+        if self.read_credit(stream, 0).is_err() {
+            self.progress_count += 1;
+        }
+        liveness.record_sample(Instant::now(), self.progress_count);
         while !poll_socket(stream, PollFlags::OUT, liveness.get_check_interval()) {
             let _ = self.read_credit(stream, 0);
             liveness.record_sample(Instant::now(), self.progress_count);
@@ -236,6 +244,7 @@ impl SocketChannel {
                 return false;
             }
         }
+        self.progress_count += 1;
         true
     }
 
@@ -391,12 +400,13 @@ mod tests {
     #[test]
     fn no_frame_follows_an_incomplete_one() {
         let (mut channel, stream, mut daemon_stream) = create_channel();
-        let result = channel.send_frame(&stream, &[], &vec![0; 64 << 20]);
+        let mut liveness = Liveness::new(Duration::from_millis(20), Instant::now());
+        let result = channel.send_frame(&stream, &mut liveness, &[], &vec![0; 64 << 20]);
         assert!(matches!(result, Err(Error::DaemonSilent)), "{result:?}");
         let mut bytes = Vec::new();
         let _ = daemon_stream.read_to_end(&mut bytes);
         let written_bytes = bytes.len();
-        channel.request_credit(&stream, 1, 0);
+        channel.request_credit(&stream, &mut liveness, 1, 0);
         let _ = daemon_stream.read_to_end(&mut bytes);
         assert_eq!(bytes.len(), written_bytes);
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
-use ordercast::{Error, ReconnectingConnection, Result};
+use ordercast::{Error, ProcessToken, ReconnectingConnection, Result, get_default_socket_path};
 use parking_lot::FairMutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -19,6 +19,8 @@ use crate::waits::{Timeout, Waits};
 
 /// A plain or a reconnecting connection to the local daemon.
 pub struct ordercast_connection {
+    /// It is outside the lock, which a child of `fork` can inherit from a thread that it does not have.
+    owner: ProcessToken,
     /// A fair lock keeps the call order. No call holds it during a wait.
     state: FairMutex<State>,
 }
@@ -33,8 +35,9 @@ pub struct State {
 const PANIC_MESSAGE: &str = "an earlier call on this connection has panicked";
 
 impl ordercast_connection {
-    fn new(client: Client) -> Box<Self> {
-        Box::new(Self { state: FairMutex::new(State { client, waits: Waits::default(), is_interrupted: false }) })
+    fn new(client: Client) -> Result<Box<Self>> {
+        let state = FairMutex::new(State { client, waits: Waits::default(), is_interrupted: false });
+        Ok(Box::new(Self { owner: ProcessToken::new()?, state }))
     }
 }
 
@@ -50,7 +53,9 @@ pub fn lock_state<T>(
     connection: Option<&ordercast_connection>,
     operation: impl FnOnce(&mut State) -> Result<T>,
 ) -> Result<T> {
-    let mut state = require_pointer("connection", connection)?.state.lock();
+    let connection = require_pointer("connection", connection)?;
+    connection.owner.require_owner()?;
+    let mut state = connection.state.lock();
     assert!(!state.is_interrupted, "{PANIC_MESSAGE}");
     state.is_interrupted = true;
     let result = operation(&mut state);
@@ -73,8 +78,8 @@ pub unsafe extern "C" fn ordercast_connect(
             return Err(Error::InvalidArgument("resume is true, which needs a reconnecting connection".into()));
         }
         let (socket_path, options) = resolve_options(options);
-        let connection = Box::new(options.connect(socket_path)?);
-        *output = Box::into_raw(ordercast_connection::new(Client::Plain { connection, send_count: 0 }));
+        let connection = Box::new(options.connect(socket_path.unwrap_or_else(get_default_socket_path))?);
+        *output = Box::into_raw(ordercast_connection::new(Client::Plain { connection, send_count: 0 })?);
         Ok(())
     })
 }
@@ -92,8 +97,11 @@ pub unsafe extern "C" fn ordercast_create_reconnecting_connection(
         // SAFETY: The header requires a valid pointer.
         let output = unsafe { clear_output("connection", connection) }?;
         let (socket_path, options) = resolve_options(options);
-        let connection = Box::new(ReconnectingConnection::new(socket_path, options)?);
-        *output = Box::into_raw(ordercast_connection::new(Client::Reconnecting(connection)));
+        let connection = Box::new(match socket_path {
+            Some(socket_path) => ReconnectingConnection::new(socket_path, options)?,
+            None => ReconnectingConnection::with_default_socket(options)?,
+        });
+        *output = Box::into_raw(ordercast_connection::new(Client::Reconnecting(connection))?);
         Ok(())
     })
 }
@@ -110,6 +118,11 @@ pub extern "C" fn ordercast_close(
 ) -> ordercast_status {
     run_call(|| {
         let Some(connection) = connection else { return Ok(()) };
+        if connection.owner.is_inherited() && connection.state.is_locked() {
+            // A call of the parent has left the state inconsistent. The fork has already replaced the socket.
+            std::mem::forget(connection);
+            return Ok(());
+        }
         let state = connection.state.into_inner();
         assert!(!state.is_interrupted, "{PANIC_MESSAGE}");
         state.client.close(convert_timeout(timeout_ms))
@@ -182,7 +195,7 @@ mod tests {
     #[test]
     fn panic_is_an_error_of_this_and_every_later_call() {
         let client = Client::Reconnecting(Box::new(ReconnectingConnection::new("", ConnectOptions::new()).unwrap()));
-        let connection = ordercast_connection::new(client);
+        let connection = ordercast_connection::new(client).unwrap();
         let statuses = [
             run_call(|| lock_client(Some(&connection), |_| panic!("injected"))),
             run_call(|| lock_client(Some(&connection), |client| client.try_join("g"))),
@@ -190,5 +203,33 @@ mod tests {
             ordercast_get_last_error().status,
         ];
         assert_eq!(statuses, [ordercast_status::ORDERCAST_ERROR_INTERNAL; 4]);
+    }
+
+    unsafe extern "C" {
+        fn fork() -> c_int;
+        fn waitpid(pid: c_int, status: &mut c_int, options: c_int) -> c_int;
+        safe fn alarm(seconds: u32) -> u32;
+        safe fn _exit(status: c_int) -> !;
+    }
+
+    /// Bug 2707: a request of the child waited for the lock, and its close panicked.
+    #[test]
+    fn child_closes_a_connection_that_another_thread_had_locked_at_the_fork() {
+        let client = Client::Reconnecting(Box::new(ReconnectingConnection::new("", ConnectOptions::new()).unwrap()));
+        let connection = ordercast_connection::new(client).unwrap();
+        // This is the state during another thread's call.
+        let mut state = connection.state.lock();
+        state.is_interrupted = true;
+        std::mem::forget(state);
+        // SAFETY: The child makes only the calls under test, and exits.
+        let child_pid = unsafe { fork() };
+        if child_pid == 0 {
+            alarm(60);
+            let is_refused = matches!(lock_client(Some(&connection), |_| Ok(())), Err(Error::InheritedConnection));
+            _exit((!is_refused || ordercast_close(Some(connection), 0) != ordercast_status::ORDERCAST_OK).into());
+        }
+        let mut status = -1;
+        // SAFETY: The declaration matches that of the C library.
+        assert_eq!((unsafe { waitpid(child_pid, &mut status, 0) }, status), (child_pid, 0));
     }
 }

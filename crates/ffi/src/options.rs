@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ordercast::wire::handshake::check_client_name;
-use ordercast::{ConnectOptions, Error, Result, Transport, get_default_socket_path};
+use ordercast::{ConnectOptions, Error, Result, Transport};
 
 use crate::arguments::{convert_bytes, convert_enumeration, convert_name, convert_timeout, require_pointer};
 use crate::enumerations::ordercast_transport;
@@ -21,8 +21,8 @@ pub struct ordercast_options {
 }
 
 /// Returns the socket path and the other parameters. `None` selects the defaults.
-pub fn resolve_options(options: Option<&ordercast_options>) -> (PathBuf, ConnectOptions) {
-    let socket_path = options.and_then(|options| options.socket_path.clone()).unwrap_or_else(get_default_socket_path);
+pub fn resolve_options(options: Option<&ordercast_options>) -> (Option<PathBuf>, ConnectOptions) {
+    let socket_path = options.and_then(|options| options.socket_path.clone());
     (socket_path, options.map(|options| options.connect_options.clone().resume(options.resumes)).unwrap_or_default())
 }
 

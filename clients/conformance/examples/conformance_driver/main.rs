@@ -5,6 +5,7 @@
 mod reconnecting;
 
 use std::io::{self, BufRead};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use ordercast::{
@@ -77,7 +78,7 @@ enum Command {
 
 #[derive(Deserialize)]
 struct Endpoint {
-    socket_path: String,
+    socket_path: Option<PathBuf>,
     name: Option<String>,
     receive_own_messages: bool,
     receive_limit_bytes: Option<usize>,
@@ -246,7 +247,11 @@ fn run_future<T>(
 }
 
 impl<'a> Client<'a> {
-    fn connect_client(runtime: Option<&'a Runtime>, socket_path: &str, options: ConnectOptions) -> Result<Self, Error> {
+    fn connect_client(
+        runtime: Option<&'a Runtime>,
+        socket_path: PathBuf,
+        options: ConnectOptions,
+    ) -> Result<Self, Error> {
         Ok(match runtime {
             None => Self::Blocking(options.connect(socket_path)?),
             Some(runtime) => Self::Tokio(runtime.block_on(AsyncConnection::connect(socket_path, options))?, runtime),
@@ -320,7 +325,8 @@ fn run_command<'a>(
 ) -> Result<Value, Error> {
     if let Command::Connect(endpoint) = command {
         let options = endpoint.build_options(transport);
-        let connection = slot.insert(Client::connect_client(runtime, &endpoint.socket_path, options)?).get_connection();
+        let socket_path = endpoint.socket_path.unwrap_or_else(ordercast::get_default_socket_path);
+        let connection = slot.insert(Client::connect_client(runtime, socket_path, options)?).get_connection();
         let (connection_id, name) = (connection.get_connection_id(), connection.get_name());
         let direct_address = connection.get_direct_address();
         return Ok(
@@ -390,11 +396,13 @@ fn main() -> io::Result<()> {
     let (mut client, mut reconnecting_client) = (None, None);
     for line in io::stdin().lock().lines() {
         let result = match (serde_json::from_str(&line?)?, &mut reconnecting_client) {
-            (Command::Open(endpoint), slot) => {
-                ReconnectingClient::new(runtime.as_ref(), &endpoint.socket_path, endpoint.build_options(transport))
-                    .map(|new_client| *slot = Some(new_client))
-                    .map(Value::from)
-            }
+            (Command::Open(endpoint), slot) => ReconnectingClient::new(
+                runtime.as_ref(),
+                endpoint.socket_path.clone(),
+                endpoint.build_options(transport),
+            )
+            .map(|new_client| *slot = Some(new_client))
+            .map(Value::from),
             (Command::Close { timeout }, slot @ Some(_)) => {
                 slot.take().expect("it is open").close(Duration::from_secs_f64(timeout)).map(Value::from)
             }

@@ -1,5 +1,6 @@
 //! The commands that follow `open`, which creates a reconnecting connection.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use ordercast::{
@@ -16,11 +17,17 @@ pub enum ReconnectingClient<'a> {
 }
 
 impl<'a> ReconnectingClient<'a> {
-    pub fn new(runtime: Option<&'a Runtime>, socket_path: &str, options: ConnectOptions) -> Result<Self, Error> {
+    pub fn new(
+        runtime: Option<&'a Runtime>,
+        socket_path: Option<PathBuf>,
+        options: ConnectOptions,
+    ) -> Result<Self, Error> {
         let _context = runtime.map(Runtime::enter);
-        Ok(match runtime {
-            None => Self::Blocking(ReconnectingConnection::new(socket_path, options)?),
-            Some(runtime) => Self::Tokio(AsyncReconnectingConnection::new(socket_path, options)?, runtime),
+        Ok(match (runtime, socket_path) {
+            (None, Some(path)) => Self::Blocking(ReconnectingConnection::new(path, options)?),
+            (None, None) => Self::Blocking(ReconnectingConnection::with_default_socket(options)?),
+            (Some(runtime), Some(path)) => Self::Tokio(AsyncReconnectingConnection::new(path, options)?, runtime),
+            (Some(runtime), None) => Self::Tokio(AsyncReconnectingConnection::with_default_socket(options)?, runtime),
         })
     }
 

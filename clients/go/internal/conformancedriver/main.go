@@ -16,7 +16,7 @@ import (
 
 type command struct {
 	Command            string
-	SocketPath         string `json:"socket_path"`
+	SocketPath         *string `json:"socket_path"`
 	Name               *string
 	ReceiveOwnMessages bool `json:"receive_own_messages"`
 	ReceiveLimitBytes  *int `json:"receive_limit_bytes"`
@@ -73,7 +73,10 @@ type driver struct {
 func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
 
 func (c *command) listOptions() []ordercast.Option {
-	options := []ordercast.Option{ordercast.WithSocketPath(c.SocketPath), ordercast.WithOwnMessages(c.ReceiveOwnMessages)}
+	options := []ordercast.Option{ordercast.WithOwnMessages(c.ReceiveOwnMessages)}
+	if c.SocketPath != nil {
+		options = append(options, ordercast.WithSocketPath(*c.SocketPath))
+	}
 	if c.Name != nil {
 		options = append(options, ordercast.WithName(*c.Name))
 	}

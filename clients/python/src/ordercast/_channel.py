@@ -484,7 +484,9 @@ class Channel:
             self._write_blocked_time = None
             if written_bytes < len(unwritten):
                 self._partial_frame, self._unwritten = frame, memoryview(unwritten)[written_bytes:]
-                self._last_progress_time = monotonic()
+                # A paused daemon's socket takes the first bytes too, so they count only while no heartbeat is read.
+                if self._session.is_receive_buffer_full():
+                    self._last_progress_time = monotonic()
                 return True
             self._session.handle_written_frame(frame)
             self._written_frame_count += 1

@@ -27,7 +27,15 @@ pub struct AsyncReconnectingConnection {
 impl AsyncReconnectingConnection {
     /// Like [`ReconnectingConnection::new`]. It needs a tokio runtime.
     pub fn new(socket_path: impl Into<PathBuf>, options: ConnectOptions) -> Result<Self> {
-        let inner = ReconnectingConnection::new(socket_path, options)?;
+        Self::register_connection(ReconnectingConnection::new(socket_path, options)?)
+    }
+
+    /// Like [`ReconnectingConnection::with_default_socket`]. It needs a tokio runtime.
+    pub fn with_default_socket(options: ConnectOptions) -> Result<Self> {
+        Self::register_connection(ReconnectingConnection::with_default_socket(options)?)
+    }
+
+    fn register_connection(inner: ReconnectingConnection) -> Result<Self> {
         #[allow(unsafe_code)]
         // SAFETY: The registration owns the descriptor.
         let registration = unsafe { Registration::new(inner.get_descriptor().try_clone_to_owned()?) }?;

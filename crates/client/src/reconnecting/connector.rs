@@ -15,7 +15,7 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use crate::fork::ProcessSocket;
 use crate::handshake::register_client;
 use crate::poller::convert_duration;
-use crate::{ConnectOptions, Connection, Error, Result};
+use crate::{ConnectOptions, Connection, Error, Result, get_default_socket_path};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -29,7 +29,8 @@ struct Attempt {
 
 #[derive(Debug)]
 pub struct Connector {
-    socket_path: PathBuf,
+    /// `None` selects the default at each attempt.
+    socket_path: Option<PathBuf>,
     pub options: ConnectOptions,
     epoll: OwnedFd,
     /// Without a connection, it expires when the retry delay or the attempt ends.
@@ -40,7 +41,7 @@ pub struct Connector {
 }
 
 impl Connector {
-    pub fn new(socket_path: PathBuf, mut options: ConnectOptions) -> io::Result<Self> {
+    pub fn new(socket_path: Option<PathBuf>, mut options: ConnectOptions) -> io::Result<Self> {
         options.capabilities |= capability::CLAIMS | capability::LEASE_DENIALS;
         if options.name.is_none() {
             // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
@@ -89,7 +90,8 @@ impl Connector {
     }
 
     fn start_attempt(&mut self) -> Result<()> {
-        let (socket_path, options, timer) = (self.socket_path.clone(), self.options.clone(), self.timer.clone());
+        let socket_path = self.socket_path.clone().unwrap_or_else(get_default_socket_path);
+        let (options, timer) = (self.options.clone(), self.timer.clone());
         let (socket, socket_copy) =
             ProcessSocket::create_with_copy().map_err(|cause| Error::Connect { path: socket_path.clone(), cause })?;
         let thread = thread::Builder::new().name("ordercast-connect".into()).spawn(move || {

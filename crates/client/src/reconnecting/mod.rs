@@ -111,6 +111,16 @@ pub struct ReconnectingConnection {
 impl ReconnectingConnection {
     /// Returns at once, without a connection. The daemon need not be running.
     pub fn new(socket_path: impl Into<PathBuf>, options: ConnectOptions) -> Result<Self> {
+        Self::create_connection(Some(socket_path.into()), options)
+    }
+
+    /// Like [`ReconnectingConnection::new`], with [`get_default_socket_path`](crate::get_default_socket_path) at each
+    /// attempt. That path changes when a service's first start creates its directory.
+    pub fn with_default_socket(options: ConnectOptions) -> Result<Self> {
+        Self::create_connection(None, options)
+    }
+
+    fn create_connection(socket_path: Option<PathBuf>, options: ConnectOptions) -> Result<Self> {
         Ok(Self {
             owner: ProcessToken::new()?,
             generation: 0,
@@ -119,7 +129,7 @@ impl ReconnectingConnection {
             sends: SendLog::new(options.resumes),
             resumption: options.resumes.then(Resumption::new),
             read_ahead: ReadAhead::default(),
-            connector: Connector::new(socket_path.into(), options)?,
+            connector: Connector::new(socket_path, options)?,
             connection: None,
             reported_failure: None,
             is_wakeup_set: false,

@@ -198,10 +198,8 @@ while connection.get_fencing_token("dispatch").is_none() {
     pub(super) fn submit_pending_joins(&mut self, is_before_request: bool) -> Result<(&mut Connection, &mut SendLog)> {
         self.owner.require_owner()?;
         let connection = self.connection.as_mut().filter(|_| !self.has_unsent_change).ok_or(Error::NotConnected)?;
-        match &mut self.resumption {
-            Some(_) if self.sends.is_awaiting_outcome() => return Err(Error::Refused(Refusal::Reconnecting)),
-            Some(resumption) => resumption.submit_requests(connection, &mut self.sends)?,
-            None => {}
+        if let Some(resumption) = &mut self.resumption {
+            resumption.submit_requests(connection, &mut self.sends)?;
         }
         while let Some(group) = self.memberships.get_due_join(is_before_request) {
             connection.change_target(group, true)?;

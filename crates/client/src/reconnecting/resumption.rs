@@ -29,6 +29,8 @@ pub struct Resumption {
     pub start: Start,
     /// Whether the current connection has subscribed, so that it gets a cursor even while its groups are idle.
     is_subscribed: bool,
+    /// Whether the current connection has asked for the awaited outcome. The subscription can fill its socket.
+    has_requested_outcome: bool,
     /// The leaves without a view, each with its `send_id`. The messages up to that view are still due.
     unanswered_leaves: HashMap<Target, u64>,
     /// The changes that the current connection has yet to accept.
@@ -44,6 +46,7 @@ impl Resumption {
         Self {
             start: Start::Now,
             is_subscribed: false,
+            has_requested_outcome: false,
             unanswered_leaves: HashMap::new(),
             changes: VecDeque::new(),
             target_bytes: 0,
@@ -68,13 +71,13 @@ impl Resumption {
         self.changes =
             leaves.chain(joins).map(|(send_id, target, is_join)| Change { send_id, target, is_join }).collect();
         self.changes.make_contiguous().sort_by_key(|change| change.send_id);
-        self.is_subscribed = !targets.is_empty();
+        (self.is_subscribed, self.has_requested_outcome) = (!targets.is_empty(), false);
         if self.is_subscribed {
             connection.subscribe(self.start, &targets)?;
         } else {
             self.start = Start::Now;
         }
-        sends.request_outcome(connection)
+        Ok(())
     }
 
     pub fn handle_end(&mut self, connection: &Connection, has_targets: bool, receives_own_messages: bool) {
@@ -134,8 +137,16 @@ impl Resumption {
         self.unanswered_leaves.remove(target);
     }
 
-    /// Submits the resent messages and the changes, in the order of the application's calls.
+    /// Asks for the awaited outcome, and after it submits the resent messages and the changes, in the order of the
+    /// application's calls.
     pub fn submit_requests(&mut self, connection: &mut Connection, sends: &mut SendLog) -> Result<()> {
+        if sends.is_awaiting_outcome() {
+            if !self.has_requested_outcome {
+                sends.request_outcome(connection)?;
+                self.has_requested_outcome = true;
+            }
+            return Err(Error::Refused(Refusal::Reconnecting));
+        }
         loop {
             match self.changes.front().filter(|change| change.send_id <= sends.get_next_submitted_id()) {
                 Some(Change { target, is_join: true, .. }) if !self.is_subscribed && !is_election(target) => {

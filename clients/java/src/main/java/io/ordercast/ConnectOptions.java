@@ -10,7 +10,8 @@ import java.util.Optional;
 public final class ConnectOptions {
   private static final Path SYSTEM_SOCKET_PATH = Path.of("/run/ordercast/ordercast.sock");
 
-  final Path socketPath;
+  /** Null for the default. */
+  private final Path socketPath;
 
   /** Null if it is generated. */
   final String name;
@@ -24,7 +25,7 @@ public final class ConnectOptions {
   final boolean resumes;
 
   private ConnectOptions(Builder builder) {
-    socketPath = builder.socketPath == null ? getDefaultSocketPath() : builder.socketPath;
+    socketPath = builder.socketPath;
     name = builder.name;
     receivesOwnMessages = builder.receivesOwnMessages;
     receiveLimitBytes = builder.receiveLimitBytes;
@@ -46,6 +47,11 @@ public final class ConnectOptions {
         .or(() -> readPathVariable("XDG_RUNTIME_DIR").map(path -> path.resolve("ordercast.sock")))
         .or(() -> readPathVariable("HOME").map(path -> path.resolve(".ordercast.sock")))
         .orElse(SYSTEM_SOCKET_PATH);
+  }
+
+  /** Each attempt calls it, because a daemon's first start can change the default. */
+  Path selectSocketPath() {
+    return socketPath == null ? getDefaultSocketPath() : socketPath;
   }
 
   private static Optional<Path> readPathVariable(String variable) {

@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
@@ -42,6 +43,7 @@ final class Transport {
   private final Monitor monitor;
   private final ByteBuffer input =
       ByteBuffer.allocateDirect(INPUT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private Path socketPath;
   private SocketChannel socket;
   private Selector selector;
 
@@ -71,6 +73,7 @@ final class Transport {
    */
   void startConnection(byte[] hello, Runnable onChange) {
     handshakeDeadline = Clock.computeDeadline(options.timeout);
+    socketPath = options.selectSocketPath();
     try {
       selector = Selector.open();
       socket = SocketChannel.open(StandardProtocolFamily.UNIX);
@@ -78,7 +81,7 @@ final class Transport {
       thread.setDaemon(true);
       thread.start();
     } catch (IOException error) {
-      endConnection(new ConnectFailedException(options.socketPath, error));
+      endConnection(new ConnectFailedException(socketPath, error));
     }
   }
 
@@ -89,7 +92,7 @@ final class Transport {
     }
     readSocket();
     if (session.member == null) {
-      String subject = "the daemon at " + options.socketPath;
+      String subject = "the daemon at " + socketPath;
       endConnection(
           new OrdercastTimeoutException(
               subject + " did not answer within timeout = " + options.timeout));
@@ -209,7 +212,7 @@ final class Transport {
         selector.select(readyKey -> {}, timeoutMs);
       }
     } catch (IOException error) {
-      endError = new ConnectFailedException(options.socketPath, error);
+      endError = new ConnectFailedException(socketPath, error);
     } catch (RuntimeException | Error error) {
       // A ClosedSelectorException follows endConnection, whose error remains.
       endError = new ClosedException(error);
@@ -226,7 +229,7 @@ final class Transport {
 
   private void connectSocket(byte[] hello) throws IOException {
     // It waits while the listener's backlog is full, until endConnection closes the socket.
-    socket.connect(UnixDomainSocketAddress.of(options.socketPath));
+    socket.connect(UnixDomainSocketAddress.of(socketPath));
     monitor.lock();
     try {
       key = socket.configureBlocking(false).register(selector, 0);
@@ -311,7 +314,11 @@ final class Transport {
     partialFrame = frame;
     partialOffset = offset;
     writeBlockedTime = Clock.readTime();
-    lastProgressTime = writeBlockedTime;
+    // A paused daemon's socket takes the first bytes too, so they count only while no heartbeat is
+    // read.
+    if (start > 0 || session.isReceiveBufferFull()) {
+      lastProgressTime = writeBlockedTime;
+    }
     return true;
   }
 }

@@ -174,7 +174,7 @@ class ConnectionTest {
 
     var builder =
         ConnectOptions.builder()
-            .socketPath(daemon.options.socketPath)
+            .socketPath(daemon.options.selectSocketPath())
             .timeout(Duration.ofSeconds(1));
     assertThrows(OrdercastTimeoutException.class, () -> Connection.connect(builder.build()));
     daemon.acceptConnection();

@@ -22,7 +22,7 @@ final class MockDaemon implements AutoCloseable {
 
   MockDaemon(Path directory) throws IOException {
     options = ConnectOptions.builder().socketPath(directory.resolve("s")).build();
-    server.bind(UnixDomainSocketAddress.of(options.socketPath));
+    server.bind(UnixDomainSocketAddress.of(options.selectSocketPath()));
   }
 
   /** An integer is a u32, a long a u64, and a string has no length. */

@@ -47,7 +47,10 @@ class ResumptionTest {
     daemon = new MockDaemon(directory);
     connection =
         new ReconnectingConnection(
-            ConnectOptions.builder().socketPath(daemon.options.socketPath).resume(true).build());
+            ConnectOptions.builder()
+                .socketPath(daemon.options.selectSocketPath())
+                .resume(true)
+                .build());
     var send = BackgroundCall.startWaitingAction(() -> sendText("first"));
     acceptConnection();
     send.awaitResult();

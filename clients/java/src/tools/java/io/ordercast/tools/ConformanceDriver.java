@@ -67,7 +67,10 @@ public final class ConformanceDriver {
   }
 
   private ConnectOptions getOptions() {
-    var builder = ConnectOptions.builder().socketPath(Path.of(getText("socket_path")));
+    var builder = ConnectOptions.builder();
+    if (fields.containsKey("socket_path")) {
+      builder.socketPath(Path.of(getText("socket_path")));
+    }
     builder.receiveOwnMessages(Boolean.parseBoolean(getText("receive_own_messages")));
     if (fields.containsKey("name")) {
       builder.name(getText("name"));
