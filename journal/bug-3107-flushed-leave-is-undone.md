@@ -8,4 +8,4 @@
 
 **Not attempted yet.** The cluster has to remember the leave's position, and to end that group's replay there.
 
-**Test.** `test_ordered_leave_survives_a_crash_that_discards_its_view` is an expected failure.
+**Test.** `test_ordered_leave_survives_a_crash_that_discards_its_view` is an expected failure. It is not strict in Java and TypeScript: the view reached Java's enlarged socket in 1 of 40 runs.

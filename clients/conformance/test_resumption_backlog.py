@@ -22,7 +22,7 @@ def test_worker_flushes_its_first_result_in_a_long_replay(start_cluster, connect
 
 
 @pytest.mark.requires("socket")
-def test_ordered_leave_survives_a_crash_that_discards_its_view(cluster, connect_client, request):
+def test_ordered_leave_survives_a_crash_that_discards_its_view(cluster, connect_client, features, request):
     client = open_resuming_client(connect_client, cluster.socket_paths[0], ["g", "left"])
     client.send(["g"], b"start")
     receive_until(client, b"start")
@@ -38,5 +38,7 @@ def test_ordered_leave_survives_a_crash_that_discards_its_view(cluster, connect_
     send_messages(cluster.socket_paths[1], [(["left"], b"after the leave"), (["g"], b"end")])
     cluster.restart_daemon(0)
     payloads = [payload for payload, _ in list_messages(receive_until(client, b"end"))]
-    request.applymarker(pytest.mark.xfail(strict=True, reason="bug 3107: the next connection joins the group again"))
+    # For a library that reads in the background, the daemon sometimes enlarges the socket enough for the view.
+    reason = "bug 3107: the next connection joins the group again"
+    request.applymarker(pytest.mark.xfail(strict="read_ahead" not in features, reason=reason))
     assert [payload for payload in payloads if len(payload) < 100] == [b"end"]
