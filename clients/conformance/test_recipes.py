@@ -19,6 +19,7 @@ from support import TIMEOUT, wait_until
 (DASHBOARD,) = list_samples("test_dashboard_first_draws_the_latest_state")
 (WORKER,) = list_samples("test_pool_has_one_result_for_each_job")
 SERVER, REQUESTER = list_samples("test_request_gets_its_reply")
+(RESUMING_READER,) = list_samples("test_resuming_reader")
 (TUTORIAL_READER,) = (sample for sample in list_samples("test_tutorial") if sample.language == "python")
 
 # The libraries' default.
@@ -150,8 +151,8 @@ def test_request_gets_its_reply(cluster, start_recipe):
 
 @pytest.mark.parametrize(
     "sample",
-    [SERVICE, AUDIT_LOG, DASHBOARD, WORKER, SERVER, REQUESTER, TUTORIAL_READER],
-    ids=["service", "audit_log", "dashboard", "worker", "server", "requester", "tutorial_reader"],
+    [SERVICE, AUDIT_LOG, DASHBOARD, WORKER, SERVER, REQUESTER, RESUMING_READER, TUTORIAL_READER],
+    ids=["service", "audit_log", "dashboard", "worker", "server", "requester", "resuming_reader", "tutorial_reader"],
 )
 def test_refusal_ends_the_program(start_cluster, start_sample, sample, capfd):
     assert start_sample(sample, "0", "1", cluster=start_cluster(1, DENY_JOINS)).wait(TIMEOUT) == 1
