@@ -292,7 +292,10 @@ fn find_identity(
         return find_in_version(address.is_ipv4());
     }
     let count_hosts = |is_ipv4| entries.iter().filter(|entry| entry.has_version(is_ipv4)).count();
-    let is_ipv4 = count_hosts(true) >= count_hosts(false);
+    let is_ipv4 = match non_voter_entry.filter(|_| count_hosts(true) == count_hosts(false)) {
+        Some(own_entry) => own_entry.has_version(true) || !own_entry.has_version(false),
+        None => count_hosts(true) >= count_hosts(false),
+    };
     find_in_version(is_ipv4).or_else(|error| {
         // A running cluster can use the other version, if most hosts have it.
         let has_only_other_version = |identity: &Identity| {

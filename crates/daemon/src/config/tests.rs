@@ -289,6 +289,16 @@ fn ipv6_multicast_address_is_accepted_although_no_name_resolves() {
     assert!(fixture.source.check_config().unwrap().1.is_some());
 }
 
+/// Bug 3207.
+#[test]
+fn ipv6_address_is_accepted_although_no_name_resolves() {
+    for name in ["node", "a..invalid"] {
+        let hosts = "hosts = ['a..invalid', 'b..invalid']";
+        let text = format!("key_file = 'cluster.key'\nname = '{name}'\naddress = '2001:db8::5'\n{hosts}");
+        assert!(Fixture::new().load_text(&text).unwrap().node.address.is_ipv6());
+    }
+}
+
 #[test]
 fn half_of_the_ring_in_one_failure_domain_is_a_risk() {
     let format_host = |index| format!("{{ address = '203.0.113.{index}', failure_domain = 'rack-{}' }}", index % 3);
