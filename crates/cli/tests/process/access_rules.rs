@@ -2,7 +2,7 @@
 
 use ordercast_daemon::admin::State;
 
-use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command};
+use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value};
 
 const RULES: &str = "access=[{ join = ['depot/'] }]";
 
@@ -56,6 +56,23 @@ fn daemon_neither_reloads_nor_restarts_without_its_rules() {
     cluster.edit_config(2, |config| config.access = Some(Vec::new()));
     cluster.run_command(2, &["reload"], b"");
     cluster.wait_for_status(2, "the admission", |report| report.status.state == State::Active);
+}
+
+/// Bug 4041.
+#[test]
+fn last_host_cannot_reload_without_the_rules_that_the_others_have_introduced() {
+    let cluster = TestCluster::start(3, &[]);
+    for index in 0..2 {
+        cluster.run_command(2, &["reload"], b"");
+        cluster.edit_config(index, |config| config.access = Some(Vec::new()));
+        cluster.run_command(index, &["reload"], b"");
+    }
+    let outcome = wait_for_value("the refusal of the reload", || {
+        Some(run_command(&mut cluster.build_command(2, &["reload"]), b"")).filter(|outcome| !outcome.status.success())
+    });
+    outcome.expect_failure(&["access is missing"]);
+    cluster.edit_config(2, |config| config.access = Some(Vec::new()));
+    cluster.run_command(2, &["reload"], b"");
 }
 
 #[test]

@@ -513,10 +513,10 @@ impl Node {
         Ok(())
     }
 
-    /// Whether this daemon has access rules, and its generation would not admit it without them.
+    /// Whether this daemon's generation would not admit it without access rules.
     pub fn must_keep_access_rules(&self) -> bool {
         let requirement = self.lifecycle.get_participant().map(|each| each.delivery.readiness.access_requirement);
-        self.config.tuning.has_access_rules && requirement.is_some_and(|each| each.refuses_daemons_without_rules())
+        requirement.is_some_and(|each| each.refuses_daemons_without_rules())
     }
 
     /// Whether this daemon was admitted at a cold start, before the rules of a majority were known. The caller then stops it.
