@@ -4,7 +4,8 @@ FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY . .
 RUN cargo build --release --locked --package ordercast-cli \
-    && packaging/container/stage-root target/release/ordercast /image
+    && packaging/container/stage-root target/release/ordercast /image \
+    && chown 65532:0 /image/run/ordercast
 
 FROM scratch
 COPY --from=build /image /

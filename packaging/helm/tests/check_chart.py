@@ -98,6 +98,11 @@ class ChartCheck:
             f"CMD {json.dumps(config['Cmd'])}",
         ], f"the Dockerfile differs from the image's {config}"
 
+    def check_socket_directory(self) -> None:
+        """A named volume inherits these. Another user who could write there could replace the socket."""
+        status = (self.image.root / "run/ordercast").stat()
+        assert (status.st_uid, status.st_gid, status.st_mode & 0o7777) == (65532, 0, 0o775), status
+
     def check_invalid_values(self) -> None:
         result = self.api.run_helm("lint", "--strict", CHART, "--set=keySecretName=existing")
         assert result.returncode == 0, result.stdout
