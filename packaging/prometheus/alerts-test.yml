@@ -31,3 +31,44 @@ tests:
             exp_annotations:
               summary: "Only 3 hosts are active, which is at most 70% of the configured hosts."
               runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastquorumatrisk
+  - name: An event before the first scrape of a process fires its alert for 10 minutes.
+    interval: 1m
+    input_series:
+      - { series: 'ordercast_uptime_seconds{job="ordercast", instance="a"}', values: "5+60x12" }
+      - { series: 'ordercast_failed_resumptions_total{job="ordercast", instance="a", reason="expired"}', values: "1x12" }
+      - { series: 'ordercast_client_disconnects_total{job="ordercast", instance="a", reason="no_quorum"}', values: "1x12" }
+      - { series: 'ordercast_discarded_requests_total{job="ordercast", instance="a"}', values: "1x12" }
+      - { series: 'ordercast_slow_reader_disconnects_total{job="ordercast", instance="a"}', values: "1x12" }
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: OrdercastResumptionFailed
+        exp_alerts:
+          - exp_labels: { severity: warning, job: ordercast, instance: a, reason: expired }
+            exp_annotations:
+              summary: "A client of a could not resume, for expired. The daemon's log names it."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastresumptionfailed
+      - { eval_time: 11m, alertname: OrdercastResumptionFailed, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: OrdercastClientsDisconnected
+        exp_alerts:
+          - exp_labels: { severity: warning, job: ordercast, instance: a, reason: no_quorum }
+            exp_annotations:
+              summary: "The daemon at a disconnected clients for no_quorum. Its log names them."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastclientsdisconnected
+      - { eval_time: 11m, alertname: OrdercastClientsDisconnected, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: OrdercastRequestsDiscarded
+        exp_alerts:
+          - exp_labels: { severity: warning, job: ordercast, instance: a }
+            exp_annotations:
+              summary: "The daemon at a discarded accepted requests. Its log names their clients."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastrequestsdiscarded
+      - { eval_time: 11m, alertname: OrdercastRequestsDiscarded, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: OrdercastSlowReaderDisconnected
+        exp_alerts:
+          - exp_labels: { severity: warning, job: ordercast, instance: a }
+            exp_annotations:
+              summary: "The daemon at a disconnected a slow reader. Its log names the client."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastslowreaderdisconnected
+      - { eval_time: 11m, alertname: OrdercastSlowReaderDisconnected, exp_alerts: [] }

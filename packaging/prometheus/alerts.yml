@@ -1,5 +1,6 @@
 # Alert rules for a scrape job named `ordercast`. Each `runbook_url` is in the manual that the Debian package installs.
 # Every daemon reports the cluster-wide figures, so those rules aggregate over the job and fire once.
+# `increase` misses what a process counts before its first scrape, so the rules for single events also test a young one's total.
 groups:
   - name: ordercast
     rules:
@@ -45,22 +46,36 @@ groups:
           summary: A daemon was removed for {{ $labels.reason }}. `ordercast status` names it.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonremoved
 
+      - alert: OrdercastDaemonCrashed
+        expr: ordercast_previous_process_crashed == 1 and ordercast_uptime_seconds < 600
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} has restarted after a crash.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemoncrashed
+
       - alert: OrdercastClientsDisconnected
-        expr: increase(ordercast_client_disconnects_total{reason!~"daemon_stopped|slow_reader"}[10m]) > 0
+        expr: >-
+          increase(ordercast_client_disconnects_total{reason!~"daemon_stopped|slow_reader"}[10m]) > 0
+          or ordercast_client_disconnects_total{reason!~"daemon_stopped|slow_reader"} > 0
+          and ignoring (reason) ordercast_uptime_seconds < 600
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} disconnected clients for {{ $labels.reason }}. Its log names them.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastclientsdisconnected
 
       - alert: OrdercastResumptionFailed
-        expr: increase(ordercast_failed_resumptions_total[10m]) > 0
+        expr: >-
+          increase(ordercast_failed_resumptions_total[10m]) > 0
+          or ordercast_failed_resumptions_total > 0 and ignoring (reason) ordercast_uptime_seconds < 600
         labels: { severity: warning }
         annotations:
           summary: A client of {{ $labels.instance }} could not resume, for {{ $labels.reason }}. The daemon's log names it.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastresumptionfailed
 
       - alert: OrdercastRequestsDiscarded
-        expr: increase(ordercast_discarded_requests_total[10m]) > 0
+        expr: >-
+          increase(ordercast_discarded_requests_total[10m]) > 0
+          or ordercast_discarded_requests_total > 0 and ordercast_uptime_seconds < 600
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} discarded accepted requests. Its log names their clients.
@@ -134,7 +149,9 @@ groups:
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastsendsrefused
 
       - alert: OrdercastSlowReaderDisconnected
-        expr: increase(ordercast_slow_reader_disconnects_total[10m]) > 0
+        expr: >-
+          increase(ordercast_slow_reader_disconnects_total[10m]) > 0
+          or ordercast_slow_reader_disconnects_total > 0 and ordercast_uptime_seconds < 600
         labels: { severity: warning }
         annotations:
           summary: The daemon at {{ $labels.instance }} disconnected a slow reader. Its log names the client.

@@ -145,6 +145,16 @@ fn stop_fires_no_alert_unlike_a_crash_and_a_restored_snapshot() {
     });
 }
 
+/// Bug 4042. No other daemon counts the removal.
+#[test]
+fn crash_of_the_only_daemon_fires_an_alert_unlike_its_stop() {
+    let Some((mut cluster, prometheus)) = start_cluster(1, &["ring_size=1"]) else { return };
+    prometheus.expect_alerts(&["DaemonCrashed"], || cluster.restart_daemon(0).unwrap());
+    cluster.stop_daemon(0);
+    cluster.restart_daemon(0).unwrap();
+    wait_until("the sample after the stop", || prometheus.has_series("ordercast_previous_process_crashed == 0"));
+}
+
 #[test]
 fn failures_of_a_minority_and_of_a_majority_show() {
     let Some((mut cluster, prometheus)) = start_cluster(7, &["removal_timeout_ms=4000"]) else { return };

@@ -176,6 +176,9 @@ pub struct Metrics {
     /// The length of [`StatusReport::faults`].
     pub fault_count: usize,
     pub uptime_ms: u64,
+    /// Whether this daemon's previous process has ended without a stop.
+    #[serde(default)]
+    pub has_previous_process_crashed: bool,
     /// Whether [`Status::datagram_limit`] restricts the datagrams.
     #[serde(default)]
     pub is_path_limited: bool,

@@ -11,11 +11,21 @@ use crate::config::{Config, ProtectedSettings};
 /// Names a directory that outlasts a reboot, unlike the socket's.
 const DIRECTORY_VARIABLE: &str = "ORDERCAST_STATE_DIRECTORY";
 
-/// The file `SOCKET_PATH.accepted`, or one with that name in the directory of [`DIRECTORY_VARIABLE`]. It has JSON.
+/// The state file `SOCKET_PATH.accepted`. It has JSON.
 pub(super) struct AcceptedFile {
     /// `None` for a daemon without a configuration file.
     path: Option<PathBuf>,
     pub settings: ProtectedSettings,
+}
+
+/// Returns the socket's path with `suffix`, or that file name in the directory of [`DIRECTORY_VARIABLE`].
+pub(super) fn build_state_path(config: &Config, suffix: &str) -> PathBuf {
+    let mut path = config.socket_path.clone();
+    path.as_mut_os_string().push(suffix);
+    match std::env::var_os(DIRECTORY_VARIABLE) {
+        Some(directory) => Path::new(&directory).join(path.file_name().unwrap_or_default()),
+        None => path,
+    }
 }
 
 fn read_settings(path: &Path) -> io::Result<ProtectedSettings> {
@@ -29,11 +39,7 @@ impl AcceptedFile {
     /// Fails if the file of `config` may be cut off. The caller has bound the socket, so no other process uses the path.
     pub fn open(config: &Config) -> anyhow::Result<Self> {
         let Some(config_path) = &config.path else { return Ok(Self { path: None, settings: Default::default() }) };
-        let mut path = config.socket_path.clone();
-        path.as_mut_os_string().push(".accepted");
-        if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
-            path = Path::new(&directory).join(path.file_name().unwrap_or_default());
-        }
+        let path = build_state_path(config, ".accepted");
         let settings = read_settings(&path).unwrap_or_else(|error| {
             tracing::warn!(path = %path.display(), %error, "cannot read the last accepted configuration");
             ProtectedSettings::default()

@@ -7,6 +7,7 @@ mod accepted_file;
 mod addresses;
 mod control;
 mod cpu_sampler;
+mod crash_marker;
 mod diagnosis;
 mod generation_file;
 mod group_listing;
@@ -35,6 +36,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::control::CallQueue;
+use self::crash_marker::CrashMarker;
 use self::generation_file::GenerationFile;
 use self::group_listing::GroupListings;
 use self::lease_file::LeaseFile;
@@ -79,6 +81,7 @@ pub struct EventLoop {
     priority: Priority,
     restore_guard: RestoreGuard,
     accepted_file: AcceptedFile,
+    crash_marker: CrashMarker,
     lease_file: LeaseFile,
     generation_file: GenerationFile,
     _process_file: Option<ProcessFile>,
@@ -163,6 +166,7 @@ impl EventLoop {
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
             accepted_file,
+            crash_marker: CrashMarker::create_file(config),
             lease_file,
             generation_file,
             _process_file: process_file,
@@ -205,6 +209,9 @@ impl EventLoop {
         }
         self.clients.log_disconnects();
         self.token_file.restore_file();
+        if !self.is_aborted {
+            self.crash_marker.remove_file();
+        }
         if let Some(cause) = self.restart_cause {
             anyhow::bail!("the daemon must start again: {cause}");
         }

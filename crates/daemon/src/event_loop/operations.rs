@@ -130,6 +130,7 @@ impl EventLoop {
             state: status.state,
             fault_count: self.maintenance.faults.len(),
             uptime_ms: self.get_uptime_ms(),
+            has_previous_process_crashed: self.crash_marker.has_previous_process_crashed,
             is_path_limited: status.datagram_limit != Default::default(),
             is_outdated: status.is_outdated,
             active_daemon_count: status.active_daemon_count,

@@ -40,6 +40,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("protocol_version", metrics.protocol_version.into(), "The protocol version that the cluster uses."),
         ("path_limited", metrics.is_path_limited.into(), "1 while the datagrams are restricted, because a path drops larger ones."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),
+        ("previous_process_crashed", metrics.has_previous_process_crashed.into(), "1 if this daemon's previous process has ended without a stop."),
         ("clients", clients.client_count, "Open client connections."),
         ("client_queue_bytes", clients.queued_bytes, "Events that clients have not read."),
         ("receive_memory_bytes", clients.receive_memory_bytes, "Memory that counts against receive_budget_bytes."),

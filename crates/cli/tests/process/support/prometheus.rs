@@ -24,7 +24,8 @@ impl Prometheus {
             let rules = rules.replace(&format!("[{count}m]"), &format!("[{count}s]"));
             rules.replace(&format!("for: {count}m"), &format!("for: {count}s"))
         };
-        let rules = (1..=60).fold(RULES.replace("for: 30s", "for: 1m"), shorten_durations);
+        let rules = RULES.replace("for: 30s", "for: 1m").replace("uptime_seconds < 600", "uptime_seconds < 10");
+        let rules = (1..=60).fold(rules, shorten_durations);
         let get_address = |index| cluster.query_status(index).unwrap().metrics_address.unwrap();
         let targets = Vec::from_iter(cluster.get_local_indices().into_iter().map(get_address));
         let config = json!({
