@@ -93,7 +93,7 @@ fn configuration_mismatch_names_the_field_and_both_values() {
     cluster.edit_config(2, |config| config.suspicion_timeout_ms = 75);
     cluster.restart_daemon(2).unwrap();
 
-    wait_until("the mismatch in the log", || cluster.read_log(2).contains("suspicion_timeout"));
+    wait_until("the mismatch in the log", || cluster.read_log(2).contains("field=suspicion_timeout"));
     let status = cluster.run_command(2, &["status"], b"");
     assert_contains(&status, &["configuration mismatch: suspicion_timeout_ms is 75 here and 100 at 127.0.0.1:"]);
     assert_third_daemon_is_excluded(&cluster, load);
