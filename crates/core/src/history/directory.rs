@@ -83,7 +83,7 @@ impl Directory {
         self.candidates.insert(address, Candidate { is_active: false, asked_at: Some(now) });
     }
 
-    /// Forgets the spans that the source at `address` was about to discard, and returns whether that explains the failure
+    /// Forgets the spans that the source at `address` was about to discard, and returns whether that explains the refusal
     /// of a read after `position`.
     pub fn remove_expiring_spans(&mut self, address: SocketAddr, position: u64) -> bool {
         let Some(Source { inventory, .. }) = self.sources.get_mut(&address) else { return false };

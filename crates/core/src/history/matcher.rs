@@ -1,11 +1,21 @@
 //! Decides which messages a [`Filter`] selects, mostly without reading them.
 
+use std::ops::ControlFlow;
+
 use hashbrown::HashSet;
 
 use crate::format::datagram::Malformed;
 use crate::format::messages::history::Filter;
 use crate::format::prefix_table::PrefixTable;
 use crate::format::routing::Route;
+
+/// Costs are in sent or delivered bytes. A lookup of a name or a prefix takes about this much CPU time.
+pub(super) const LOOKUP_COST: usize = 4;
+/// Decoding the names of a message takes as long as this many lookups.
+const BODY_LOOKUP_COUNT: usize = 2;
+/// The range of the lookups of prefixes that a server spends on one message.
+const MIN_LOOKUP_COUNT: usize = 64;
+const MAX_LOOKUP_COUNT: usize = 4096;
 
 /// Stands for the group names of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +43,17 @@ pub(super) struct Matcher {
 }
 
 impl Matcher {
+    /// Returns about the memory of the matcher of `filter`, which is also the cost of building it.
+    pub fn estimate_bytes(filter: &Filter) -> usize {
+        8 * filter.name_hashes.len() + filter.prefixes.iter().map(|each| 128 + each.prefix.len()).sum::<usize>()
+    }
+
     pub fn new(filter: &Filter) -> Self {
         let mut prefixes = PrefixTable::default();
-        filter.prefixes.iter().for_each(|prefix| prefixes.update_value(prefix, |_| true));
+        // In this order, each `shard_count` is appended to those of its text.
+        let mut sorted = Vec::from_iter(&filter.prefixes);
+        sorted.sort_unstable_by_key(|prefix| prefix.shard_count);
+        sorted.into_iter().for_each(|prefix| prefixes.update_value(prefix, |_| true));
         Self { name_hashes: filter.name_hashes.iter().copied().collect(), prefixes }
     }
 
@@ -50,17 +68,76 @@ impl Matcher {
         }
     }
 
+    /// Returns whether a server selects the message, and the cost of that decision. It also selects one whose prefixes
+    /// would cost more than sending it, so only the reader's daemon does that work.
+    ///
     /// Fails if the names in the message's `body` differ from `key`, because corrupt names could hide it.
-    pub fn match_body(&self, key: NameKey, body: &[u8]) -> Result<bool, Malformed> {
+    pub fn match_body(&self, key: NameKey, body: &[u8]) -> Result<(bool, usize), Malformed> {
         let route = Route::decode(body).ok().filter(|&route| NameKey::from_route(route) == key).ok_or(Malformed)?;
+        let (mut lookup_count, max_count) = (0, (body.len() / LOOKUP_COST).clamp(MIN_LOOKUP_COUNT, MAX_LOOKUP_COUNT));
         let has_hash = |name| !key.has_one_name && self.name_hashes.contains(&hash_name(name));
-        Ok(self.match_key(key) == Some(true)
-            || route.iterate_names().any(|name| has_hash(name) || self.has_prefix(name)))
+        let is_selected = self.match_key(key) == Some(true)
+            || route.iterate_names().any(|name| has_hash(name) || self.has_prefix(name, &mut lookup_count, max_count));
+        // The checksums of the names take about one lookup for each 32 bytes.
+        lookup_count += BODY_LOOKUP_COUNT + route.get_encoded_names().len() / 32 + usize::from(route.count_groups());
+        Ok((is_selected, LOOKUP_COST * lookup_count))
     }
 
-    pub fn has_prefix(&self, name: &[u8]) -> bool {
-        let mut is_match = false;
-        self.prefixes.for_each_match(name, |_| is_match = true);
-        is_match
+    /// Returns whether a prefix matches `name`, or `lookup_count` has exceeded `max_count` in the search for one.
+    pub fn has_prefix(&self, name: &[u8], lookup_count: &mut usize, max_count: usize) -> bool {
+        let result = self.prefixes.try_for_each_lookup(name, |value| {
+            *lookup_count += 1;
+            if value.is_some() || *lookup_count > max_count {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        });
+        result.is_break()
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use ordercast_wire::subscription::Prefix;
+
+    use super::*;
+
+    const TEXT: &str = "depot/aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa";
+
+    /// Returns 1,024 prefixes of 32 nested texts. Each needs a lookup for a name of [`build_body`], and none matches one.
+    pub fn list_nested_prefixes() -> Vec<Prefix<'static>> {
+        let build_prefix = |index: u32| {
+            let shard_count = u32::MAX - index % 32;
+            Prefix { prefix: &TEXT[..6 + index as usize / 32], shard_index: 0, shard_count }
+        };
+        (0..1024).map(build_prefix).collect()
+    }
+
+    /// Returns the sender and the names of a message to 64 groups.
+    pub fn build_body() -> Vec<u8> {
+        let mut body = [&[0; 9][..], b"\x01a", &[0, 64]].concat();
+        for name in (0..64).map(|index| format!("{TEXT}{index}")) {
+            body.push(name.len() as u8);
+            body.extend_from_slice(name.as_bytes());
+        }
+        body
+    }
+
+    /// Bug 3005.
+    #[test]
+    fn server_selects_a_message_instead_of_spending_more_on_its_prefixes() {
+        let (body, prefixes) = (build_body(), list_nested_prefixes());
+        let key = NameKey::from_route(Route::decode(&body).unwrap());
+        for (prefix_count, is_selection_expected) in [(4, false), (prefixes.len(), true)] {
+            let prefixes = prefixes[..prefix_count].iter().map(|&prefix| prefix.into()).collect();
+            let matcher = Matcher::new(&Filter { prefixes, ..Filter::default() });
+            let (is_selected, cost) = matcher.match_body(key, &body).unwrap();
+            assert_eq!(is_selected, is_selection_expected);
+            assert!(
+                (4 * 64 * LOOKUP_COST..2 * body.len()).contains(&cost),
+                "cost = {cost} for {prefix_count} prefixes"
+            );
+        }
     }
 }

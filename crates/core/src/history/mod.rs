@@ -10,6 +10,7 @@ mod backfill;
 mod budget;
 mod directory;
 mod downloads;
+mod filters;
 mod matcher;
 mod offers;
 mod outbox;
@@ -136,7 +137,17 @@ impl History {
                 self.offers.handle_inventory(context, source, &inventory);
                 self.replays.handle_inventory(context, source, &inventory);
             }
-            HistoryMessage::Read(request) => self.server.queue_request(context, source, *request),
+            HistoryMessage::Read(request) => {
+                self.server.queue_request(context, &mut self.outbox, source, *request, None)
+            }
+            HistoryMessage::SpreadRead(request, options) => {
+                self.server.queue_request(context, &mut self.outbox, source, *request, Some(options))
+            }
+            HistoryMessage::Queued(id) => self.replays.handle_queued(context, id),
+            HistoryMessage::MissingFilterParts(id, indexes) => {
+                self.replays.handle_missing_parts(context, &mut self.outbox, id, &indexes)
+            }
+            HistoryMessage::FilterPart(part) => self.server.handle_filter_part(source, part),
             HistoryMessage::ReplyPart(part) => {
                 if let Some(part) = self.replays.handle_part(context, part) {
                     self.downloads.handle_part(context, part);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::format::datagram::{Control, write_control};
+use crate::format::datagram::{Control, compute_digest, write_control};
 use crate::format::messages::history::{HistoryMessage, ReplyPart, RequestId};
 use crate::transport::context::Context;
 
@@ -11,20 +11,26 @@ const PART_HEADER_BYTES: usize = 40;
 
 pub(super) struct Outbox {
     generation: u64,
+    incarnation: u64,
     /// It starts at a random value, so that no reply for an earlier incarnation matches.
     last_read_id: u64,
-    /// Each poll handles all of them, and one poll adds at most one for each read or request.
+    /// Each poll handles all of them, and one poll adds at most one for each read or request, or a page of a filter.
     local_messages: Vec<HistoryMessage>,
 }
 
 impl Outbox {
     pub fn new(generation: u64, incarnation: u64) -> Self {
-        Self { generation, last_read_id: incarnation, local_messages: Vec::new() }
+        Self { generation, incarnation, last_read_id: incarnation, local_messages: Vec::new() }
     }
 
     pub fn allocate_read_id(&mut self) -> u64 {
         self.last_read_id = self.last_read_id.wrapping_add(1);
         self.last_read_id
+    }
+
+    /// The digest depends on the incarnation, so a client cannot choose targets that collide with another's.
+    pub fn compute_filter_digest(&self, encoded: &[u8]) -> u64 {
+        compute_digest(self.incarnation.to_le_bytes().into_iter().chain(encoded.iter().copied()))
     }
 
     #[inline]

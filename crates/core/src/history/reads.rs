@@ -8,7 +8,7 @@ use super::window::Window;
 use crate::Time;
 use crate::format::datagram::Malformed;
 use crate::format::messages::history::{
-    HistoryMessage, PageEnd, ReadRequest, ReplyPart, RequestId, Selection, Shard, Span,
+    HistoryMessage, PageEnd, ReadRequest, ReplyPart, RequestId, Selection, Shard, Span, SpreadOptions,
 };
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
@@ -17,6 +17,8 @@ use crate::transport::context::Context;
 const MAX_TIMEOUT_COUNT: u32 = 5;
 /// After this many, each timeout is twice as long as the last.
 const SHORT_TIMEOUT_COUNT: u32 = 2;
+/// The limit of the time that an overloaded source adds to a timeout.
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 const MIN_REORDERING_WAIT: Duration = Duration::from_millis(4);
 
 struct PendingRequest {
@@ -32,6 +34,8 @@ pub(super) struct Read {
     pub source: SocketAddr,
     pub shard: Shard,
     pub span: Span,
+    /// Present if the requests are [`HistoryMessage::SpreadRead`].
+    pub spread_options: Option<SpreadOptions>,
     /// The shortest round trip to `source`.
     round_trip: Duration,
     id: RequestId,
@@ -41,6 +45,10 @@ pub(super) struct Read {
     pub entries: Vec<u8>,
     pending: Option<PendingRequest>,
     timeout_count: u32,
+    /// Extends the timeout while the source answers that the request is queued.
+    overload_delay: Duration,
+    /// The first part of the filter that the source has last asked for.
+    missing_index: Option<u16>,
     pub has_failed: bool,
 }
 
@@ -51,12 +59,15 @@ impl Read {
             source,
             shard,
             span,
+            spread_options: None,
             round_trip,
             id: RequestId { read_id: outbox.allocate_read_id(), request_count: 0 },
             end: PageEnd { position, skipped_bytes: 0, chain_sum: 0, last_message_position: None, queue_delay },
             entries: Vec::new(),
             pending: None,
             timeout_count: 0,
+            overload_delay: Duration::ZERO,
+            missing_index: None,
             has_failed: false,
         }
     }
@@ -68,6 +79,25 @@ impl Read {
     /// Whether this read waits for the reply to the request `id`.
     pub fn is_awaiting(&self, id: RequestId) -> bool {
         self.id == id && self.pending.is_some()
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.timeout_count > MAX_TIMEOUT_COUNT
+    }
+
+    /// The source has the pending request, so the timeouts before it were no failures.
+    pub fn extend_timeout(&mut self, context: &Context) {
+        let delay = 2 * self.overload_delay + context.get_duration(Timeouts::HISTORY_READ_TIMEOUT);
+        (self.timeout_count, self.overload_delay) = (0, delay.min(MAX_OVERLOAD_DELAY));
+    }
+
+    /// Has the pending request repeated, because the source lacks the parts of its filter from `first_index` on. Without
+    /// progress since the last such answer, that counts like a timeout. Returns when the request was sent.
+    pub fn repeat_request(&mut self, first_index: Option<u16>) -> Option<Time> {
+        let has_advanced = std::mem::replace(&mut self.missing_index, first_index) != first_index;
+        self.timeout_count = if has_advanced { 0 } else { self.timeout_count + 1 };
+        self.has_failed |= self.has_timed_out();
+        self.pending.take().map(|request| request.sent_at)
     }
 
     /// `part` is for the request that this read [awaits](Self::is_awaiting).
@@ -109,19 +139,19 @@ impl Read {
         }
         self.entries.extend_from_slice(entries);
         self.end = PageEnd { chain_sum: self.end.chain_sum.wrapping_add(end.chain_sum), ..end };
-        self.timeout_count = 0;
+        (self.timeout_count, self.overload_delay) = (0, self.overload_delay * 3 / 4);
         Ok(())
     }
 
     fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
-        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.mean_delay);
+        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.mean_delay) + self.overload_delay;
         let timeout = context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + delay;
         let timeout = timeout * (1 << self.timeout_count.saturating_sub(SHORT_TIMEOUT_COUNT));
         let is_due =
             |request: &mut PendingRequest| context.check_deadline(request.loss_at.min(request.sent_at + timeout));
         if let Some(request) = self.pending.take_if(is_due) {
             self.timeout_count += 1;
-            self.has_failed |= self.timeout_count > MAX_TIMEOUT_COUNT;
+            self.has_failed |= self.has_timed_out();
             window.record_timeout(context.now, request.sent_at);
         }
     }
@@ -138,7 +168,11 @@ impl Read {
             max_bytes: context.config.tuning.scale_size(max_bytes) as u32,
             selection: selection.clone(),
         };
-        outbox.send_message(context, self.source, HistoryMessage::Read(Box::new(request)));
+        let message = match self.spread_options {
+            Some(options) => HistoryMessage::SpreadRead(Box::new(request), options),
+            None => HistoryMessage::Read(Box::new(request)),
+        };
+        outbox.send_message(context, self.source, message);
     }
 }
 

@@ -8,19 +8,23 @@ use ordercast_wire::frame::write_frame;
 use ordercast_wire::subscription::REPLAYED_FRAME;
 
 use super::directory::Directory;
+use super::filters::FilterUpload;
 use super::matcher::NameKey;
 use super::outbox::Outbox;
 use super::reads::{Read, poll_reads};
 use super::segment::{Entry, compute_link};
 use super::window::{Window, count_pages_in_flight};
+use crate::format::connection_record::MAX_PREFIXES_PER_CONNECTION;
 use crate::format::datagram::Malformed;
 use crate::format::message_checksum::{is_message_checksum_valid, split_message_checksum};
-use crate::format::messages::history::{Filter, Selection, Shard, Span};
+use crate::format::messages::history::{Filter, RequestId, SPREAD_READ_VERSION, Selection, Shard, Span, SpreadOptions};
 use crate::format::routing::Route;
 use crate::transport::context::Context;
 
 /// A round of more than one position is abandoned at this size.
 const MAX_ROUND_BYTES: usize = 8 << 20;
+/// Before [`SPREAD_READ_VERSION`], each request has the whole filter, and a round with a larger one reads every message.
+const MAX_REPEATED_FILTER_BYTES: usize = 32 << 10;
 /// The log's shard is read from this many daemons at once, unless this daemon has it.
 const LOG_SOURCE_COUNT: u64 = 4;
 
@@ -46,22 +50,28 @@ pub(super) enum RoundError {
         is_conclusive: bool,
     },
     TooLarge,
-    /// The source has not answered a read after `position`, or has refused it. It may still have the messages.
+    /// The source has not answered a read, or has refused the one after `refused_position`. It may still have the messages.
     SourceFailure {
         address: SocketAddr,
-        position: u64,
+        refused_position: Option<u64>,
     },
     CorruptSource(SocketAddr),
 }
 
 pub(super) struct Round {
     selection: Selection,
+    /// Present if the requests only name the filter.
+    upload: Option<FilterUpload>,
     /// Those that are not complete.
     pub reads: Vec<Read>,
     has_complete_directory: bool,
     chain_sum: u64,
     last_message_position: Option<u64>,
     messages: Messages,
+}
+
+pub(super) fn measure_filter(filter: &Filter) -> usize {
+    size_of_val(&filter.name_hashes[..]) + filter.prefixes.iter().map(|each| each.prefix.len() + 3).sum::<usize>()
 }
 
 /// Covers as much of `span` as possible with disjoint parts of the `stored` spans, each of at most `max_length` positions.
@@ -99,7 +109,7 @@ impl Round {
         context: &mut Context,
         directory: &Directory,
         outbox: &mut Outbox,
-        (span, filter): (Span, Option<Filter>),
+        (span, filter): (Span, Filter),
         uses_expiring_spans: bool,
     ) -> Self {
         let mut spans_by_shard = BTreeMap::<Shard, Vec<_>>::new();
@@ -112,6 +122,16 @@ impl Round {
                 }
             }
         }
+        let is_spread = context.config.settings.protocol_version >= SPREAD_READ_VERSION;
+        // A source must not build a table of the prefixes that the sequencer will refuse.
+        let filter = Some(filter).filter(|filter| {
+            filter.prefixes.len() <= MAX_PREFIXES_PER_CONNECTION
+                && (is_spread || measure_filter(filter) <= context.config.tuning.scale_size(MAX_REPEATED_FILTER_BYTES))
+        });
+        let upload =
+            filter.as_ref().filter(|_| is_spread).and_then(|filter| FilterUpload::new(context, outbox, filter));
+        let spread_options = is_spread.then(|| SpreadOptions { filter_id: upload.as_ref().map(|upload| upload.id) });
+        let filter = filter.filter(|_| upload.is_none());
         let (mut selection, mut parts) =
             (Selection { chain_start: span.after, filter, ..Selection::default() }, Vec::new());
         let preference = (context.config.address, context.random.u16(..).into());
@@ -141,15 +161,25 @@ impl Round {
                 reads.push(Read::new(outbox, source, shard, span));
             }
         }
+        reads.iter_mut().for_each(|read| read.spread_options = spread_options);
         // Daemons that replay at the same time must not all begin with the same sources.
         context.random.shuffle(&mut reads);
         let messages = Messages { span, index: Vec::new(), frames: Vec::new() };
         let has_complete_directory = directory.is_complete();
-        Self { selection, reads, has_complete_directory, chain_sum: 0, last_message_position: None, messages }
+        Self { selection, upload, reads, has_complete_directory, chain_sum: 0, last_message_position: None, messages }
     }
 
     pub fn get_span(&self) -> Span {
         self.messages.span
+    }
+
+    /// Sends the parts of the filter with `indexes`, which the source of the request `id` lacks.
+    pub fn send_filter_parts(&mut self, context: &mut Context, outbox: &mut Outbox, id: RequestId, indexes: &[u16]) {
+        if let Some((read, upload)) = self.reads.iter_mut().find(|read| read.is_awaiting(id)).zip(self.upload.as_mut())
+            && let Some(requested_at) = read.repeat_request(indexes.first().copied())
+        {
+            upload.send_parts(context, outbox, (read.source, requested_at), indexes);
+        }
     }
 
     fn add_messages(&mut self, read: &Read) -> Result<(), Malformed> {
@@ -184,7 +214,8 @@ impl Round {
         while let Some(index) = self.reads.iter().position(|read| read.is_complete() || read.has_failed) {
             let read = self.reads.remove(index);
             if read.has_failed {
-                return Some(Err(RoundError::SourceFailure { address: read.source, position: read.end.position }));
+                let refused_position = (!read.has_timed_out()).then_some(read.end.position);
+                return Some(Err(RoundError::SourceFailure { address: read.source, refused_position }));
             } else if self.add_messages(&read).is_err() {
                 return Some(Err(RoundError::CorruptSource(read.source)));
             }

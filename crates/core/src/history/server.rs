@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use super::Environment;
-use super::budget::Budget;
+use super::budget::{Budget, RateMeter};
+use super::filters::{FilterCache, Lookup};
 use super::matcher::Matcher;
 use super::outbox::Outbox;
 use super::segment::{Entry, compute_link};
@@ -13,39 +15,57 @@ use super::window::MAX_PAGE_BYTES;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::datagram::append_encoded;
-use crate::format::messages::history::{HistoryMessage, PageEnd, ReadRequest, Selection, Shard};
+use crate::format::messages::history::{FilterPart, HistoryMessage, PageEnd, ReadRequest, Shard, SpreadOptions};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
 /// Further requests are dropped, and their senders repeat them.
 const MAX_QUEUED_COUNT: usize = 512;
-/// Costs are in sent bytes. A request, a scanned row, and a row whose names must be read cost about this much CPU time.
+/// Costs are in sent bytes. A request and a scanned row cost about this much CPU time.
 const REQUEST_COST: usize = 2 << 10;
 const ROW_COST: usize = 1;
-const BODY_COST: usize = 16;
 /// A page ends once its scan has cost this much, which takes about 0.3 ms.
 const MAX_SCAN_COST: usize = 64 << 10;
-/// The cost per second on a follower, whose link and CPU limit the cluster's throughput, and on any other daemon.
+/// The least cost per second on a follower, whose link and CPU limit the cluster's throughput, and on any other daemon.
 const FOLLOWER_RATE: u64 = 8 << 20;
 const DEFAULT_RATE: u64 = 32 << 20;
 /// The rate is this many times lower while the replica is behind with the log, and higher for a read without a socket.
 const RATE_FACTOR: u64 = 4;
 
-#[derive(Default)]
-pub(super) struct Server {
-    /// Each with its source and its arrival.
-    requests: VecDeque<(SocketAddr, Time, ReadRequest)>,
-    budget: Budget,
+struct QueuedRequest {
+    source: SocketAddr,
+    arrived_at: Time,
+    request: ReadRequest,
+    /// Whether it is a [`HistoryMessage::SpreadRead`].
+    is_spread: bool,
+    /// That of the filter that it names.
+    matcher: Option<Arc<Matcher>>,
 }
 
-/// Whether the message with these `holders` at `position` is read from `shard`, and from no other.
-#[inline]
-fn is_first_holder(selection: &Selection, shard: Shard, holders: &[Slot], position: u64) -> bool {
-    let is_read = |&slot: &Slot| {
-        selection.complete_slots.contains(slot)
-            || selection.partial_slots.iter().any(|&(each, span)| each == slot && span.contains(position))
-    };
-    !holders.iter().take_while(|&&slot| Shard::Holder(slot) != shard).any(is_read)
+#[derive(Default)]
+pub(super) struct Server {
+    requests: VecDeque<QueuedRequest>,
+    filters: FilterCache,
+    budget: Budget,
+    /// The work since the last reply that `budget` does not include yet.
+    unpaid_cost: usize,
+    recording: RateMeter,
+}
+
+impl QueuedRequest {
+    /// Whether the message with these `holders` at `position` is read from this request's shard, and from no other.
+    #[inline]
+    fn is_first_holder(&self, holders: &[Slot], position: u64) -> bool {
+        let ReadRequest { shard, ref selection, .. } = self.request;
+        let is_read = |&slot: &Slot| {
+            selection.complete_slots.contains(slot)
+                || selection.partial_slots.iter().any(|&(each, span)| each == slot && span.contains(position))
+        };
+        // A hash, because the positions of one sender's messages can have any period.
+        let hash = if self.is_spread { position.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 } else { 0 };
+        let (last, first) = holders.split_at(((hash * holders.len() as u64) >> 32) as usize);
+        !first.iter().chain(last).take_while(|&&slot| Shard::Holder(slot) != shard).any(is_read)
+    }
 }
 
 /// Appends `entry` to `entries` as far as `max_bytes` allows, without its first `skipped_bytes`. Unless it is then
@@ -62,10 +82,11 @@ fn write_entry(entry: &Entry, entries: &mut Vec<u8>, skipped_bytes: usize, max_b
 }
 
 /// Returns the end of the page, its entries and the cost of its scan, or `None` if the store lacks its first position.
-pub(super) fn read_page(store: &HistoryStore, request: &ReadRequest) -> Option<(PageEnd, Vec<u8>, usize)> {
-    let ReadRequest { shard, span, skipped_bytes, ref selection, .. } = *request;
-    let (matcher, max_bytes) =
-        (selection.filter.as_ref().map(Matcher::new), MAX_PAGE_BYTES.min(request.max_bytes as usize));
+fn read_page(store: &HistoryStore, queued: &QueuedRequest) -> Option<(PageEnd, Vec<u8>, usize)> {
+    let ReadRequest { shard, span, skipped_bytes, max_bytes, ref selection, .. } = queued.request;
+    let (inline_matcher, max_bytes) =
+        (selection.filter.as_ref().map(Matcher::new), MAX_PAGE_BYTES.min(max_bytes as usize));
+    let matcher = queued.matcher.as_deref().or(inline_matcher.as_ref());
     let (mut entries, mut scan_cost, queue_delay) = (Vec::new(), 0, Default::default());
     let mut end =
         PageEnd { position: span.after, skipped_bytes, chain_sum: 0, last_message_position: None, queue_delay };
@@ -79,13 +100,14 @@ pub(super) fn read_page(store: &HistoryStore, request: &ReadRequest) -> Option<(
             }
             let (entry, key) = (segment.get_entry(index), segment.rows[index].name_key);
             scan_cost += ROW_COST;
-            if is_first_holder(selection, shard, entry.holders, entry.position) {
-                let is_selected = match matcher.as_ref().map(|matcher| (matcher, matcher.match_key(key))) {
+            if queued.is_first_holder(entry.holders, entry.position) {
+                let is_selected = match matcher.map(|matcher| (matcher, matcher.match_key(key))) {
                     None => true,
                     Some((_, Some(is_match))) => is_match,
                     Some((matcher, None)) => {
-                        scan_cost += BODY_COST;
-                        matcher.match_body(key, entry.body).ok()?
+                        let (is_selected, cost) = matcher.match_body(key, entry.body).ok()?;
+                        scan_cost += cost;
+                        is_selected
                     }
                 };
                 if is_selected {
@@ -110,17 +132,54 @@ pub(super) fn read_page(store: &HistoryStore, request: &ReadRequest) -> Option<(
 }
 
 impl Server {
-    pub fn queue_request(&mut self, context: &mut Context, source: SocketAddr, request: ReadRequest) {
-        let is_same_read = |(address, _, queued): &&mut (_, _, ReadRequest)| {
-            (*address, queued.id.read_id) == (source, request.id.read_id)
-        };
-        if let Some((_, arrived_at, queued)) = self.requests.iter_mut().find(is_same_read) {
-            if request.id.request_count > queued.id.request_count {
-                (*arrived_at, *queued) = (context.now, request);
+    /// `options` are present for a [`HistoryMessage::SpreadRead`].
+    pub fn queue_request(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        source: SocketAddr,
+        request: ReadRequest,
+        options: Option<SpreadOptions>,
+    ) {
+        let (id, max_bytes) = (request.id, MAX_PAGE_BYTES.min(request.max_bytes as usize));
+        let filter_id = options.and_then(|options| options.filter_id);
+        let matcher = match filter_id.map(|filter_id| self.filters.find_matcher(context, source, filter_id, max_bytes))
+        {
+            None => None,
+            Some(Lookup::Found(matcher)) => Some(matcher),
+            Some(Lookup::Missing(indexes)) => {
+                return outbox.send_message(context, source, HistoryMessage::MissingFilterParts(id, indexes));
             }
+            Some(Lookup::Full) => return outbox.send_message(context, source, HistoryMessage::Queued(id)),
+        };
+        let queued = QueuedRequest { source, arrived_at: context.now, request, is_spread: options.is_some(), matcher };
+        let is_same_read = |each: &&mut QueuedRequest| (each.source, each.request.id.read_id) == (source, id.read_id);
+        if let Some(previous) = self.requests.iter_mut().find(is_same_read) {
+            if id.request_count <= previous.request.id.request_count {
+                return;
+            }
+            *previous = queued;
         } else if self.requests.len() < MAX_QUEUED_COUNT {
-            self.requests.push_back((source, context.now, request));
+            return self.requests.push_back(queued);
         }
+        if options.is_some() {
+            outbox.send_message(context, source, HistoryMessage::Queued(id));
+        }
+    }
+
+    pub fn handle_filter_part(&mut self, source: SocketAddr, part: FilterPart) {
+        self.unpaid_cost += self.filters.add_part(source, part).unwrap_or(0);
+    }
+
+    /// Returns the cost per second at which this daemon serves `queued`.
+    fn compute_rate(&self, context: &Context, environment: &Environment, queued: &QueuedRequest) -> u64 {
+        let is_follower = environment.sequencer.is_some() && !environment.is_member(context.config.address);
+        let min_rate = context.config.tuning.scale_rate(if is_follower { FOLLOWER_RATE } else { DEFAULT_RATE });
+        // A reader catches up only if the sources together serve well above the rate of the new messages.
+        let is_shared = is_follower && queued.is_spread && context.config.settings.commit_copies > 2;
+        let rate = min_rate.max(self.recording.get_rate() * if is_shared { 1 } else { 2 });
+        let rate = if environment.is_busy { rate.div_ceil(RATE_FACTOR) } else { rate };
+        if queued.source == context.config.address { rate * RATE_FACTOR } else { rate }
     }
 
     /// Answers at most one request. One for positions that this replica has yet to apply waits for them.
@@ -132,20 +191,23 @@ impl Server {
         store: &HistoryStore,
         outbox: &mut Outbox,
     ) {
-        if self.requests.is_empty() || !self.budget.check_availability(context) {
+        self.recording.record_total(context.now, store.recorded_bytes);
+        self.filters.discard_unused_filters(context);
+        // An exiting daemon has no part in the ordering that its reads could delay.
+        if self.requests.is_empty() || !(environment.is_exiting || self.budget.check_availability(context)) {
             return;
         }
         let max_wait = context.get_duration(Timeouts::HISTORY_APPLY_WAIT);
-        let is_due = |(_, arrived_at, request): &(_, Time, ReadRequest)| {
+        let is_due = |QueuedRequest { arrived_at, request, .. }: &QueuedRequest| {
             !store.is_behind(request.shard, request.span.through) || context.check_deadline(*arrived_at + max_wait)
         };
-        let Some((source, arrived_at, request)) =
-            self.requests.iter().position(is_due).and_then(|index| self.requests.remove(index))
-        else {
+        let Some(queued) = self.requests.iter().position(is_due).and_then(|index| self.requests.remove(index)) else {
             return;
         };
-        let mut cost = context.config.tuning.scale_size(REQUEST_COST);
-        match read_page(store, &request) {
+        let QueuedRequest { source, arrived_at, ref request, .. } = queued;
+        let mut cost = context.config.tuning.scale_size(REQUEST_COST) + std::mem::take(&mut self.unpaid_cost);
+        cost += request.selection.filter.as_ref().map_or(0, Matcher::estimate_bytes);
+        match read_page(store, &queued) {
             Some((end, entries, scan_cost)) => {
                 let mut reply = Vec::with_capacity(size_of::<PageEnd>() + entries.len());
                 append_encoded(&mut reply, &PageEnd { queue_delay: context.now - arrived_at, ..end });
@@ -156,11 +218,7 @@ impl Server {
             }
             None => outbox.send_message(context, source, HistoryMessage::Unavailable(request.id)),
         }
-        let is_follower = environment.sequencer.is_some() && !environment.is_member(context.config.address);
-        let rate = context.config.tuning.scale_rate(if is_follower { FOLLOWER_RATE } else { DEFAULT_RATE });
-        let rate = if environment.is_busy { rate / RATE_FACTOR } else { rate };
-        let rate = if source == context.config.address { rate * RATE_FACTOR } else { rate };
-        self.budget.spend_bytes(context.now, cost, rate);
+        self.budget.spend_bytes(context.now, cost, self.compute_rate(context, environment, &queued));
         if !self.requests.is_empty() {
             context.wake_now();
         }

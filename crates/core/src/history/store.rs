@@ -42,6 +42,8 @@ pub(crate) struct HistoryStore {
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
     pub(super) expired_position: u64,
+    /// The total of the bodies that the recorder has appended.
+    pub(super) recorded_bytes: u64,
     /// Present on a ring member.
     pub(super) positions: Option<PositionIndex>,
     pub(super) backfill: Option<Backfill>,
@@ -171,6 +173,7 @@ impl HistoryStore {
             (segment.times[0], self.expires_at) = (now, self.expires_at.min(now + duration));
         }
         segment.times[1] = now;
+        self.recorded_bytes += entry.body.len() as u64;
         segment.push_entry(entry);
         self.memory_bytes += segment.get_memory_bytes();
     }

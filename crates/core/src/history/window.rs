@@ -18,9 +18,9 @@ const MIN_TARGET_DELAY: Duration = Duration::from_millis(4);
 /// A step has this many replies or more, and only its least delay counts, so one stalled peer has no effect.
 const MIN_STEP_REPLY_COUNT: u32 = 4;
 
-/// Returns how many pages must be in flight to read one in each millisecond, which is a daemon's highest rate.
+/// Returns how many pages must be in flight to read four in each millisecond, which is a daemon's highest rate.
 pub(super) fn count_pages_in_flight(round_trip: Duration) -> u64 {
-    (round_trip.as_millis() as u64 + 1).min((MAX_WINDOW_BYTES / MAX_PAGE_BYTES) as u64)
+    (round_trip.as_micros() as u64 / 250 + 1).min((MAX_WINDOW_BYTES / MAX_PAGE_BYTES) as u64)
 }
 
 /// Consecutive replies, until their pages amount to the window.

@@ -1,5 +1,6 @@
 //! The history and its replay. Each run's final check requires that a replay has exactly the messages of the live order.
 
+mod bandwidth;
 mod verdicts;
 
 use std::time::Duration;

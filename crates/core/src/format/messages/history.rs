@@ -10,6 +10,9 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::PayloadId;
 use crate::format::prefix_table::OwnedPrefix;
 
+/// The first protocol version with [`HistoryMessage::SpreadRead`] and its answers.
+pub(crate) const SPREAD_READ_VERSION: u8 = 9;
+
 /// A subset of the messages that one daemon stores together. A copy on another daemon keeps this name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Shard {
@@ -71,6 +74,39 @@ pub(crate) struct Filter {
     pub prefixes: Vec<OwnedPrefix>,
 }
 
+impl Filter {
+    /// Sorts the targets, and removes the repeated ones.
+    pub fn normalize_targets(&mut self) {
+        self.name_hashes.sort_unstable();
+        self.name_hashes.dedup();
+        self.prefixes.sort_unstable();
+        self.prefixes.dedup();
+    }
+}
+
+/// Identifies the encoding of a large [`Filter`] among those of one reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FilterId {
+    pub digest: u64,
+    pub part_count: u16,
+}
+
+/// A part of that encoding.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FilterPart {
+    pub id: FilterId,
+    pub index: u16,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// What a [`HistoryMessage::SpreadRead`] has besides its request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SpreadOptions {
+    /// Replaces [`Selection::filter`].
+    pub filter_id: Option<FilterId>,
+}
+
 /// What the reads of one range have in common.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
@@ -92,7 +128,7 @@ pub(crate) struct RequestId {
     pub request_count: u32,
 }
 
-/// Asks for the next page of a read. The receiver keeps no state between two of them.
+/// Asks for the next page of a read. The receiver only caches its filter between two of them.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub id: RequestId,
@@ -179,4 +215,12 @@ pub(crate) enum HistoryMessage {
         span: Span,
     },
     Positions(PositionPage),
+    /// Like `Read`, but the search for a message's first holder starts at an index that depends on its position. All
+    /// reads of one range have the same variant.
+    SpreadRead(Box<ReadRequest>, SpreadOptions),
+    /// The sender has received this `SpreadRead`, but is overloaded.
+    Queued(RequestId),
+    /// The sender has dropped this `SpreadRead`, because it lacks the parts of its filter with these indexes, and maybe others.
+    MissingFilterParts(RequestId, Vec<u16>),
+    FilterPart(FilterPart),
 }

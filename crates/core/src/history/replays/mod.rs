@@ -13,7 +13,7 @@ use ordercast_wire::subscription::{HistoryGap, Target};
 use super::Environment;
 use super::directory::Directory;
 use super::outbox::Outbox;
-use super::round::{Messages, Round, RoundError};
+use super::round::{Messages, Round, RoundError, measure_filter};
 use super::window::Window;
 use crate::format::messages::history::{Filter, Inventory, ReplyPart, RequestId, Span};
 use crate::format::timeouts::Timeouts;
@@ -24,12 +24,10 @@ use oldest::OldestSearch;
 use replay::Replay;
 
 /// The rate at which one daemon reads from the others.
-const BYTES_PER_SECOND: u64 = 32 << 20;
+const BYTES_PER_SECOND: u64 = 128 << 20;
 /// A round takes no further replay's targets beyond this size of its filter.
 const MAX_SHARED_FILTER_BYTES: usize = 8 << 10;
-/// A replay with a larger filter reads every message.
-const MAX_FILTER_BYTES: usize = 32 << 10;
-/// One poll delivers pages until they have this size. A scanned message counts 16 bytes.
+/// One poll delivers pages until they have this size. Their scans count too.
 const MAX_DELIVERED_BYTES_PER_POLL: usize = 512 << 10;
 /// One round in this many is for the replay that has waited longest.
 const FAIR_ROUND_INTERVAL: u64 = 4;
@@ -100,10 +98,6 @@ impl Default for Replays {
     }
 }
 
-fn measure_filter(filter: &Filter) -> usize {
-    size_of_val(&filter.name_hashes[..]) + filter.prefixes.iter().map(|each| each.prefix.len() + 3).sum::<usize>()
-}
-
 impl Replays {
     /// Starts to read the messages of `targets` above the position `after`, or from the oldest position from which the
     /// history is complete, up to the ordered position `through`. It replaces the client's previous replay.
@@ -150,13 +144,10 @@ impl Replays {
             while replay.max_page_bytes > 0 && !replay.needs_start && work_bytes < MAX_DELIVERED_BYTES_PER_POLL {
                 let after = replay.span.after;
                 frames.clear();
-                match self
-                    .messages
-                    .as_ref()
-                    .filter(|each| replay.round_number == round_number && replay.continues_in(each.span))
-                {
+                match self.messages.as_ref().filter(|each| replay.has_page_in(round_number, each.span)) {
                     Some(messages) => {
-                        work_bytes += 16 * replay.take_page(&context.config.tuning, messages, &mut frames)
+                        let max_cost = MAX_DELIVERED_BYTES_PER_POLL - work_bytes;
+                        work_bytes += replay.take_page(&context.config.tuning, messages, &mut frames, max_cost)
                     }
                     None if replay.span.is_empty() => {}
                     None => break,
@@ -192,6 +183,21 @@ impl Replays {
     pub(super) fn handle_refusal(&mut self, id: RequestId) {
         let reads = self.round.iter_mut().flat_map(|(round, _)| &mut round.reads);
         reads.for_each(|read| read.has_failed |= read.is_awaiting(id));
+    }
+
+    pub(super) fn handle_queued(&mut self, context: &Context, id: RequestId) {
+        let reads = self.round.iter_mut().flat_map(|(round, _)| &mut round.reads);
+        reads.filter(|read| read.is_awaiting(id)).for_each(|read| read.extend_timeout(context));
+    }
+
+    pub(super) fn handle_missing_parts(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        id: RequestId,
+        indexes: &[u16],
+    ) {
+        self.round.iter_mut().for_each(|(round, _)| round.send_filter_parts(context, outbox, id, indexes));
     }
 
     #[inline]
@@ -294,16 +300,13 @@ impl Replays {
             let replay = self.replays.get_mut(&client).expect("the client was just listed");
             let added_bytes = measure_filter(&replay.filter);
             if client == leader || filter_bytes + added_bytes <= tuning.scale_size(MAX_SHARED_FILTER_BYTES) {
-                (replay.round_number, filter_bytes) = (self.round_number, filter_bytes + added_bytes);
+                replay.join_round(self.round_number);
+                filter_bytes += added_bytes;
                 filter.name_hashes.extend_from_slice(&replay.filter.name_hashes);
                 filter.prefixes.extend_from_slice(&replay.filter.prefixes);
             }
         }
-        filter.name_hashes.sort_unstable();
-        filter.name_hashes.dedup();
-        filter.prefixes.sort_unstable();
-        filter.prefixes.dedup();
-        let filter = (filter_bytes <= tuning.scale_size(MAX_FILTER_BYTES)).then_some(filter);
+        filter.normalize_targets();
         self.round = Some((Round::new(context, &self.directory, outbox, (span, filter), true), Purpose::Pages(leader)));
     }
 
@@ -328,7 +331,7 @@ impl Replays {
                 );
             }
         }
-        let create_round = |span| Round::new(context, &self.directory, outbox, (span, Some(Filter::default())), false);
+        let create_round = |span| Round::new(context, &self.directory, outbox, (span, Filter::default()), false);
         self.round = next_span.map(create_round).map(|round| (round, Purpose::Search));
         if self.round.is_none() {
             (self.search, self.has_results, self.has_failed_source) = (None, true, false);
@@ -347,8 +350,8 @@ impl Replays {
         let round_number = self.round_number;
         let participants = self.replays.iter_mut().filter(|(_, replay)| replay.round_number == round_number);
         match (result, purpose) {
-            (Err(RoundError::SourceFailure { address, position }), _) => {
-                if !self.directory.remove_expiring_spans(address, position) {
+            (Err(RoundError::SourceFailure { address, refused_position }), _) => {
+                if !refused_position.is_some_and(|position| self.directory.remove_expiring_spans(address, position)) {
                     self.directory.remove_source(context.now, address);
                 }
             }

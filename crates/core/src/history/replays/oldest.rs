@@ -5,8 +5,12 @@ use crate::history::directory::Directory;
 use crate::transport::context::Context;
 
 pub(super) struct OldestSearch {
-    /// The starts of the stored spans, and the end of the expired ones, that can still be the result. Ascending.
+    /// The starts of the stored spans, and `limit_position`, that can still be the result. Ascending.
     candidates: Vec<u64>,
+    /// See [`Directory::find_limit_position`].
+    limit_position: u64,
+    /// The start of the latest incomplete span.
+    incomplete_position: Option<u64>,
     /// The history is complete after this position.
     pub position: u64,
     /// Whether every daemon had answered before the candidates were listed, and before each failed round began.
@@ -15,19 +19,27 @@ pub(super) struct OldestSearch {
 
 impl OldestSearch {
     pub fn new(context: &Context, directory: &Directory, through: u64) -> Self {
+        let limit_position = directory.find_limit_position(context);
         let inventories = directory.sources.values().map(|source| &source.inventory);
         let starts =
             inventories.flat_map(|each| each.spans.iter().map(|(_, span)| span.after.max(each.expiring_position)));
-        let starts = starts.chain([directory.find_limit_position(context)]);
-        let mut candidates = Vec::from_iter(starts.filter(|&start| start < through));
+        let mut candidates = Vec::from_iter(starts.chain([limit_position]).filter(|&start| start < through));
         candidates.sort_unstable();
         candidates.dedup();
-        Self { candidates, position: through, is_conclusive: directory.is_complete() }
+        let is_conclusive = directory.is_complete();
+        Self { candidates, limit_position, incomplete_position: None, position: through, is_conclusive }
     }
 
     /// Returns the span to test, unless `position` is the result.
     pub fn get_next_span(&self) -> Option<Span> {
-        self.candidates.get(self.candidates.len() / 2).map(|&after| Span { after, through: self.position })
+        // No surviving span needs to start at the last lost message, so the positions between two candidates follow.
+        let find_middle = || {
+            let start =
+                self.incomplete_position.filter(|_| self.is_conclusive && self.position > self.limit_position)?;
+            Some(start.midpoint(self.position)).filter(|&middle| middle > start)
+        };
+        let after = self.candidates.get(self.candidates.len() / 2).copied().or_else(find_middle)?;
+        Some(Span { after, through: self.position })
     }
 
     pub fn record_success(&mut self, span: Span) {
@@ -37,6 +49,7 @@ impl OldestSearch {
 
     pub fn record_failure(&mut self, span: Span, is_conclusive: bool) {
         self.candidates.retain(|&start| start > span.after);
+        self.incomplete_position = Some(span.after);
         self.is_conclusive &= is_conclusive;
     }
 }

@@ -11,7 +11,7 @@ use crate::Tuning;
 use crate::format::messages::history::{Filter, Span};
 use crate::format::routing::{GroupName, Route};
 use crate::format::timeouts::Timeouts;
-use crate::history::matcher::{Matcher, hash_name};
+use crate::history::matcher::{LOOKUP_COST, Matcher, hash_name};
 use crate::history::round::{Message, Messages};
 use crate::transport::context::Context;
 
@@ -20,6 +20,10 @@ const INITIAL_ROUND_LENGTH: u64 = 1 << 17;
 /// The length of a round follows the density of the last one, so that it has about this size.
 const TARGET_ROUND_BYTES: usize = 2 << 20;
 const MAX_GROWTH_FACTOR: u64 = 8;
+/// The work of a scanned message, in delivered bytes.
+const MESSAGE_COST: usize = 16;
+/// A replay leaves a round after this many lookups of prefixes, about 10 ms, because the next round of all others waits.
+const MAX_ROUND_LOOKUP_COUNT: usize = 1 << 21;
 
 pub(super) struct Replay {
     /// The positions that remain. Its start is meaningless while `needs_start`.
@@ -37,6 +41,8 @@ pub(super) struct Replay {
     /// The last round whose filter has included this replay's, and the last that has had messages for it.
     pub round_number: u64,
     pub served_number: u64,
+    /// The lookups of prefixes in the messages of the round with `round_number`.
+    lookup_count: usize,
     pub failure: Option<Failure>,
     pub gap: Option<HistoryGap>,
 }
@@ -54,6 +60,7 @@ impl Replay {
                 Target::Prefix(prefix) => filter.prefixes.push(prefix.into()),
             }
         }
+        filter.normalize_targets();
         Self {
             span: Span { after: after.unwrap_or(0).min(through), through },
             is_from_oldest: after.is_none(),
@@ -65,6 +72,7 @@ impl Replay {
             round_length: INITIAL_ROUND_LENGTH,
             round_number: 0,
             served_number: 0,
+            lookup_count: 0,
             failure: None,
             gap: None,
         }
@@ -85,25 +93,50 @@ impl Replay {
         !self.needs_start && !self.span.is_empty() && span.contains(self.span.after + 1)
     }
 
+    /// Notes that the filter of the round `round_number` includes this replay's.
+    pub fn join_round(&mut self, round_number: u64) {
+        (self.round_number, self.lookup_count) = (round_number, 0);
+    }
+
+    /// Whether the result of the round `round_number`, which has read `span`, has its next page.
+    pub fn has_page_in(&self, round_number: u64, span: Span) -> bool {
+        self.round_number == round_number && self.lookup_count < MAX_ROUND_LOOKUP_COUNT && self.continues_in(span)
+    }
+
     /// The hashes can collide, so only the names decide.
-    fn is_match(&self, message: &Message, frame: &[u8]) -> bool {
-        let has_target =
-            |name| self.names.contains(name) || (self.matcher.has_prefix(name) && !is_election_group(name));
+    fn is_match(&mut self, message: &Message, frame: &[u8]) -> bool {
+        let has_target = |name| {
+            self.names.contains(name)
+                || (self.matcher.has_prefix(name, &mut self.lookup_count, usize::MAX) && !is_election_group(name))
+        };
         self.matcher.match_key(message.name_key) != Some(false)
             && Route::decode(&frame[HEADER_BYTES + size_of::<u64>()..])
                 .is_ok_and(|route| route.iterate_names().any(has_target))
     }
 
-    /// Appends the frames of the next page to `frames`, and advances past them. Returns the number of scanned messages.
-    pub fn take_page<'a>(&mut self, tuning: &Tuning, messages: &'a Messages, frames: &mut Vec<&'a [u8]>) -> usize {
+    /// Appends the frames of the next page to `frames`, and advances past them. The page ends once the work
+    /// of its scan has reached `max_cost`. Returns that work.
+    pub fn take_page<'a>(
+        &mut self,
+        tuning: &Tuning,
+        messages: &'a Messages,
+        frames: &mut Vec<&'a [u8]>,
+        max_cost: usize,
+    ) -> usize {
         let (mut through, mut byte_count) = (self.span.through.min(messages.span.through), 0);
         let [start, end] =
             [self.span.after, through].map(|limit| messages.index.partition_point(|each| each.position <= limit));
-        let mut scanned_count = 0;
+        let mut cost = 0;
         for message in &messages.index[start..end] {
             let frame = &messages.frames[message.frame.clone()];
-            scanned_count += 1;
-            if self.is_match(message, frame) {
+            if cost >= max_cost {
+                through = message.position - 1;
+                break;
+            }
+            let previous_count = self.lookup_count;
+            let is_match = self.is_match(message, frame);
+            cost += MESSAGE_COST + LOOKUP_COST * (self.lookup_count - previous_count);
+            if is_match {
                 byte_count += frame.len();
                 if byte_count > self.max_page_bytes && !frames.is_empty() {
                     through = message.position - 1;
@@ -123,7 +156,7 @@ impl Replay {
                 target_length.min(length.saturating_mul(MAX_GROWTH_FACTOR).into()).max(1) as u64
             }
         };
-        scanned_count
+        cost
     }
 
     /// Takes the result of a search for the oldest position. One that omits unexpired messages needs the same evidence
@@ -142,10 +175,13 @@ impl Replay {
 
     /// Notes that a round within this replay's span was incomplete, and decides whether that is final.
     pub fn record_failure(&mut self, context: &Context, evidence: Evidence) {
-        let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
+        let directory = evidence.directory;
+        let has_expired = self.span.after < directory.find_expired_position();
+        // The expiry of a search's result only calls for another search.
+        let is_conclusive = evidence.is_conclusive && !(has_expired && self.is_from_oldest);
+        let failure = Failure::new(context, self.failure, Evidence { is_conclusive, ..evidence });
         let [interval, loss_wait] =
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
-        let has_expired = self.span.after < directory.find_expired_position();
         let is_final = match has_expired && !self.is_from_oldest {
             true => failure.is_confirmed(directory, interval) || failure.has_lasted(directory, loss_wait),
             false => failure.is_confirmed(directory, loss_wait),
@@ -155,5 +191,31 @@ impl Replay {
             false => failure.has_outlasted_history(context, directory).then_some(HistoryGap::Expired),
         };
         (self.failure, self.needs_start) = (Some(failure), self.is_from_oldest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::matcher::NameKey;
+    use crate::history::matcher::tests::{build_body, list_nested_prefixes};
+
+    /// Bug 3005.
+    #[test]
+    fn lookups_of_prefixes_end_a_page_and_the_part_in_a_round() {
+        let body = build_body();
+        let frames = [&[0; HEADER_BYTES + size_of::<u64>()][..], &body].concat();
+        let name_key = NameKey::from_route(Route::decode(&body).unwrap());
+        let index = (1..=100).map(|position| Message { position, name_key, frame: 0..frames.len() }).collect();
+        let messages = Messages { span: Span { after: 0, through: 100 }, index, frames };
+        let targets = Vec::from_iter(list_nested_prefixes().into_iter().map(Target::Prefix));
+        let (mut replay, mut frames) = (Replay::new(Some(0), 100, &targets, usize::MAX), Vec::new());
+        replay.join_round(1);
+        while replay.has_page_in(1, messages.span) {
+            let after = replay.span.after;
+            replay.take_page(&Tuning::default(), &messages, &mut frames, 512 << 10);
+            assert_eq!(replay.span.after, after + 2);
+        }
+        assert_eq!((replay.span.after as usize, frames.len()), (MAX_ROUND_LOOKUP_COUNT / (64 * targets.len()), 0));
     }
 }
