@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use ordercast_core::status::Role;
 use ordercast_sim::{
-    Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, TraceLevel, ViolationKind, WorkloadParameters,
-    run_history_faults, run_seed,
+    Fault, Filter, Impairment, LinkRule, Parameters, Simulation, StallPattern, TraceLevel, ViolationKind,
+    WorkloadParameters, run_history_faults, run_seed,
 };
+use ordercast_wire::request::Service;
+use ordercast_wire::subscription::{Prefix, Start, SubscriptionRequest, Target};
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers,
+};
 
 /// Starts a cluster for each of several seeds, so that a change of timing does not hide a bug.
 fn start_clusters(parameters: Parameters) -> impl Iterator<Item = LoadedCluster> {
@@ -158,11 +162,29 @@ fn leaf_backs_off_from_a_policer_on_its_uplink() {
     assert_backoff_from_policer(false);
 }
 
-/// Bug 2473. The link of the subscriber's upstream is full, and that of its own host is not.
+/// Bug 2473. The link of the subscriber's upstream, a ring member, is full, and that of its own host is not.
 #[test]
 #[should_panic(expected = "it was not a slow reader")]
 fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
-    run_seed(7_300_007_446, TraceLevel::Off);
+    for mbit_s in [110, 80, 50] {
+        let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(9, 3)));
+        let cluster = &mut simulation.cluster;
+        let leaf = cluster.list_hosts_with_role(Role::Leaf)[0];
+        let upstream = cluster.get_upstream(leaf).unwrap();
+        let member = cluster.list_ring_members().into_iter().find(|&host| host != upstream).unwrap();
+        let [subscriber, sender] = [leaf, member].map(|host| cluster.connect_client(host, "client").unwrap());
+        let targets = vec![Target::Prefix(Prefix { prefix: "", shard_index: 0, shard_count: 1 })];
+        cluster.request_subscription(subscriber, &SubscriptionRequest::Subscribe { start: Start::Now, targets });
+        simulation.run_for(SECOND);
+        let impairment = Impairment::RateLimit { kilobits_per_second: 1000 * mbit_s, queue_bytes: 256 << 10 };
+        let rule = LinkRule::impair_outbound(&[upstream], Filter::All, impairment);
+        simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        for _ in 0..3000 {
+            simulation.cluster.send_message(sender, Service::Agreed, &["bulk"], 8000);
+            simulation.run_for(MILLISECOND / 2);
+        }
+        simulation.finish_run();
+    }
 }
 
 /// Bug 2481. A daemon with a slow CPU is suspended, and then stopped.
@@ -221,5 +243,5 @@ fn replay_has_no_message_from_after_a_leave() {
 #[test]
 #[should_panic(expected = "LossInStopWithoutQuorum: ")]
 fn graceful_restart_of_a_majority_keeps_the_history() {
-    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168]);
+    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[369, 115, 130, 168]);
 }
