@@ -136,8 +136,11 @@ impl Directory {
 
     /// Returns a position before which the messages have expired or soon will, or else the generation's first.
     pub fn find_limit_position(&self, context: &Context) -> u64 {
-        let expiring_positions = self.sources.values().map(|source| source.inventory.expiring_position);
-        expiring_positions.fold(self.find_expired_position().max(context.config.initial_counter), u64::max)
+        self.find_expiring_position().max(self.find_expired_position()).max(context.config.initial_counter)
+    }
+
+    pub fn find_expiring_position(&self) -> u64 {
+        self.sources.values().map(|source| source.inventory.expiring_position).max().unwrap_or(0)
     }
 
     pub fn find_expired_position(&self) -> u64 {

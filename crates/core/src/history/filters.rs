@@ -136,7 +136,7 @@ impl FilterCache {
         };
         cached.content = Content::Matcher(Arc::new(Matcher::new(&filter)));
         cached.byte_count = Matcher::estimate_bytes(&filter);
-        Some(cached.byte_count)
+        Some(Matcher::estimate_cost(&filter))
     }
 
     /// Frees the filters that no request has named recently.

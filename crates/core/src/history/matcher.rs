@@ -43,9 +43,14 @@ pub(super) struct Matcher {
 }
 
 impl Matcher {
-    /// Returns about the memory of the matcher of `filter`, which is also the cost of building it.
+    /// Returns about the memory of the matcher of `filter`.
     pub fn estimate_bytes(filter: &Filter) -> usize {
         8 * filter.name_hashes.len() + filter.prefixes.iter().map(|each| 128 + each.prefix.len()).sum::<usize>()
+    }
+
+    /// Returns the cost of [`Self::new`].
+    pub fn estimate_cost(filter: &Filter) -> usize {
+        Self::estimate_bytes(filter) / 4
     }
 
     pub fn new(filter: &Filter) -> Self {

@@ -206,7 +206,7 @@ impl Server {
         };
         let QueuedRequest { source, arrived_at, ref request, .. } = queued;
         let mut cost = context.config.tuning.scale_size(REQUEST_COST) + std::mem::take(&mut self.unpaid_cost);
-        cost += request.selection.filter.as_ref().map_or(0, Matcher::estimate_bytes);
+        cost += request.selection.filter.as_ref().map_or(0, Matcher::estimate_cost);
         match read_page(store, &queued) {
             Some((end, entries, scan_cost)) => {
                 let mut reply = Vec::with_capacity(size_of::<PageEnd>() + entries.len());

@@ -5,10 +5,10 @@ use crate::history::directory::Directory;
 use crate::transport::context::Context;
 
 pub(super) struct OldestSearch {
-    /// The starts of the stored spans, and `limit_position`, that can still be the result. Ascending.
+    /// The starts of the stored spans, and the end of the expired ones, that can still be the result. Ascending.
     candidates: Vec<u64>,
-    /// See [`Directory::find_limit_position`].
-    limit_position: u64,
+    /// A result up to this position need not be exact, because some source is about to discard it.
+    expiring_position: u64,
     /// The start of the latest incomplete span.
     incomplete_position: Option<u64>,
     /// The history is complete after this position.
@@ -27,7 +27,8 @@ impl OldestSearch {
         candidates.sort_unstable();
         candidates.dedup();
         let is_conclusive = directory.is_complete();
-        Self { candidates, limit_position, incomplete_position: None, position: through, is_conclusive }
+        let expiring_position = directory.find_expiring_position();
+        Self { candidates, expiring_position, incomplete_position: None, position: through, is_conclusive }
     }
 
     /// Returns the span to test, unless `position` is the result.
@@ -35,7 +36,7 @@ impl OldestSearch {
         // No surviving span needs to start at the last lost message, so the positions between two candidates follow.
         let find_middle = || {
             let start =
-                self.incomplete_position.filter(|_| self.is_conclusive && self.position > self.limit_position)?;
+                self.incomplete_position.filter(|_| self.is_conclusive && self.position > self.expiring_position)?;
             Some(start.midpoint(self.position)).filter(|&middle| middle > start)
         };
         let after = self.candidates.get(self.candidates.len() / 2).copied().or_else(find_middle)?;
