@@ -21,3 +21,13 @@ Rust's `get_connection().get_members()` is in existing programs. So the table mo
 `ReconnectingConnection::get_members` also answers between two connections, which C needs.
 
 **Changed behavior.** A reconnecting connection no longer lists the members of an election's group, which no document offered. Its members and cursor remain after `close`.
+
+**Cost.** Each received event has one more test of its type. These are µs per operation for 100-byte messages on a plain connection, from each library's measurement program: the range of 5 alternating runs, before and after all fixes of the libraries.
+The machine was overloaded, so the runs differ by up to a factor of 3, and exclude only a large cost. Rust, C and reconnecting connections were not measured.
+
+| Library | Send, before | After | Receive, before | After | Round trip, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Python | 4.6 to 7.0 | 4.4 to 6.9 | 2.3 to 4.4 | 2.5 to 4.5 | 121 to 205 | 82 to 197 |
+| TypeScript | 6.1 to 8.7 | 5.7 to 7.9 | 1.7 to 2.1 | 1.4 to 2.1 | 116 to 195 | 121 to 141 |
+| Java | 2.9 to 4.2 | 3.6 to 4.2 | 0.4 to 1.4 | 0.4 to 0.9 | 109 to 179 | 92 to 187 |
+| Go | 4.0 to 5.1 | 4.2 to 5.4 | 0.5 to 0.9 | 0.7 to 0.8 | 62 to 112 | 93 to 160 |
