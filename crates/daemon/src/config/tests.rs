@@ -50,8 +50,10 @@ fn list_hosts(config: &Config) -> Vec<String> {
 fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
     let config = ConfigSource::default().load_config().unwrap();
     assert_eq!(list_hosts(&config), ["localhost=127.0.0.1:0"]);
-    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1424, ..Settings::default() });
-    assert_eq!(config.node.tuning, Tuning::default());
+    let versions = get_supported_versions();
+    let expected = Settings { max_datagram_bytes: 1424, protocol_version: versions.min, ..Settings::default() };
+    assert_eq!(config.node.settings, expected);
+    assert_eq!(config.node.tuning, Tuning { max_founding_version: versions.max, ..Tuning::default() });
     assert!(config.metrics_address.unwrap().ip().is_loopback());
 }
 
@@ -68,7 +70,9 @@ fn file_gives_the_same_result_as_saved_on_windows_or_written_by_format_toml() {
     assert_eq!(list_hosts(&expected), ["203.0.113.1=203.0.113.1:4813", "b=203.0.113.2:5000"]);
     assert_eq!((&*expected.node.failure_domain, expected.node.settings.ring_size), ("rack-2", Settings::FLAT_RING));
     for text in [format!("\u{feff}{}", CLUSTER_TEXT.replace('\n', "\r\n")), expected.file.format_toml().unwrap()] {
-        assert_eq!(format!("{:?}", fixture.load_text(&text).unwrap()), format!("{expected:?}"));
+        // `format_toml` also writes the tables that have only default values.
+        let config = Config { file_end: expected.file_end, ..fixture.load_text(&text).unwrap() };
+        assert_eq!(format!("{config:?}"), format!("{expected:?}"));
     }
 }
 
