@@ -37,6 +37,7 @@ So each non-voter gets up to 14 at its admission, or at the raise to version 9. 
 | --- | --- |
 | `crates/model`: 3 daemons, 2 messages, and 2 changes, or 1 with a late join. Each state with every set of survivors and of voters | No violation, in about 8 s. Each of 9 rules has a counterexample. The model has no timeouts |
 | `tails::` in the simulator | Each of 12 mutations fails a directed test. Four are new |
+| `campaign --ring-loss`, seeds 0 to 2999. Four fifths have non-voters, a late survivor, no majority or a restarted one | All pass, with 401,569 deliveries in tails. That was before non-voters got the addresses of others |
 
 ## Costs
 

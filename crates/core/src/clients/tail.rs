@@ -61,6 +61,8 @@ pub(crate) struct Tail {
     current: Option<Box<LogExchange>>,
     ended: Option<Box<EndedStream>>,
     requesters: RecentRequesters,
+    /// See [`ClientTable::count_discarded_requests`].
+    pub discarded_request_count: usize,
 }
 
 impl Tail {
@@ -72,9 +74,18 @@ impl Tail {
         self.ended.as_mut()?.pending.as_mut()
     }
 
+    #[inline]
+    fn get_waiting_clients(&self) -> Option<&BTreeSet<ClientKey>> {
+        Some(&self.ended.as_ref()?.pending.as_ref()?.clients)
+    }
+
     pub fn has_client(&self, client: ClientKey) -> bool {
-        let pending = self.ended.as_ref().and_then(|ended| ended.pending.as_ref());
-        pending.is_some_and(|pending| pending.clients.contains(&client))
+        self.get_waiting_clients().is_some_and(|clients| clients.contains(&client))
+    }
+
+    #[inline]
+    pub fn has_waiting_clients(&self) -> bool {
+        self.get_waiting_clients().is_some_and(|clients| !clients.is_empty())
     }
 
     /// Returns the generation that this daemon has left, while it keeps the log of that.
@@ -97,6 +108,11 @@ impl Tail {
         };
         exchange.rebase_log(log);
         *exchange
+    }
+
+    /// Reverses [`Self::take_exchange`].
+    pub fn restore_exchange(&mut self, exchange: LogExchange) {
+        self.current = Some(Box::new(exchange));
     }
 
     /// Replaces the vote, and takes over `clients`.

@@ -255,8 +255,13 @@ impl Lifecycle {
             }
         }
         self.poll_tail(context);
+        self.clients.count_discarded_requests();
         if self.stop.is_some() {
-            return self.poll_stop(context);
+            self.begin_tail_of_stop(context);
+            if !self.clients.tail.has_waiting_clients() {
+                self.poll_stop(context);
+            }
+            return;
         }
         if let NodeState::Participating(participant) = &mut self.phase
             && participant.poll_replacement(context, self.available_at)
@@ -279,7 +284,21 @@ impl Lifecycle {
         self.propose_settings(context);
     }
 
-    /// No cut is decided for a generation that has continued, and a stop does not wait for one.
+    /// A stopping daemon whose clients can have a tail leaves a lost generation as a running one does. Its stop continues
+    /// after their notices.
+    fn begin_tail_of_stop(&mut self, context: &mut Context) {
+        if let NodeState::Participating(participant) = &mut self.phase
+            && participant.delivery.has_seen_quorum
+            && !participant.is_removed
+            && !self.clients.tail.has_waiting_clients()
+            && self.absence_timer.check_timeout(context, self.available_at)
+            && participant.delivery.has_tail_recipients(context, &mut self.clients, participant.generation)
+        {
+            self.abandon_generation(context, NoticeReason::NoQuorum);
+        }
+    }
+
+    /// No cut is decided for a generation that has continued.
     #[inline]
     fn poll_tail(&mut self, context: &mut Context) {
         let tail = &mut self.clients.tail;
@@ -290,7 +309,7 @@ impl Lifecycle {
         }
         let Some(generation) = tail.get_ended_generation() else { return };
         let has_continued = participant.is_some_and(|each| each.generation == generation && each.has_quorum());
-        if has_continued || self.stop.is_some() {
+        if has_continued || matches!(self.phase, NodeState::Stopped) {
             tail.discard_ended_stream(context.output);
         }
         tail.poll_ended_stream(context, participant.is_some_and(|each| each.generation != generation));

@@ -158,6 +158,36 @@ fn daemon_denies_no_valid_lease_while_a_client_waits_for_its_tail() {
     assert_eq!(setup.finish_run(), (vec![1; 6], 6));
 }
 
+/// Bug 4002. The stops begin before and after the daemons leave their generation.
+#[test]
+fn stopping_daemon_delivers_its_tail_before_it_exits() {
+    for delay in [SECOND, 4 * SECOND + 500 * MILLISECOND] {
+        let mut setup = start_with_held_message();
+        let (crash, host) = (setup.crash_ring(), setup.leaves[1]);
+        setup.simulation.cluster.heal_fault(crash);
+        setup.simulation.run_for(delay);
+        assert!(setup.simulation.cluster.is_open(setup.clients[1]));
+        setup.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+        setup.simulation.wait_until("the daemon exits", 8 * SECOND - delay, |cluster| cluster.get_node(host).is_none());
+        assert_eq!(setup.finish_run(), (vec![1; 6], 6), "delay = {delay:?}");
+    }
+}
+
+/// Bug 4001. A stop reports the increase of this counter since its start.
+#[test]
+fn requests_of_a_waiting_client_count_as_discarded_at_its_notice() {
+    let mut setup = start_with_held_message();
+    let (host, client) = (setup.leaves[1], setup.clients[1]);
+    setup.crash_ring();
+    setup.send_message(1, "g0");
+    setup.simulation.run_for(4 * SECOND + 500 * MILLISECOND);
+    setup.send_message(1, "g0");
+    assert_eq!(setup.simulation.cluster.get_node(host).unwrap().get_counters().discarded_request_count, 0);
+    setup.simulation.wait_until("the client has its notice", 4 * SECOND, |cluster| !cluster.is_open(client));
+    assert_eq!(setup.simulation.cluster.get_node(host).unwrap().get_counters().discarded_request_count, 2);
+    setup.finish_run();
+}
+
 /// The suspended leaf does not know of its suspension, and holds less than the ring has released.
 #[test]
 fn suspended_daemon_does_not_lower_the_cut() {

@@ -21,23 +21,45 @@ impl Delivery {
     /// Otherwise the generation continues without this daemon.
     pub fn end_stream(&mut self, context: &mut Context, clients: &mut ClientTable, generation: u64, is_lost: bool) {
         let end = self.safe_payloads.describe_end(generation);
-        if self.has_failed || self.position != self.get_consumed_position() {
+        if !self.is_intact() {
             return clients.tail.replace_vote(context.output, TailVote::Abstention);
         } else if !is_lost {
             return clients.tail.replace_vote(context.output, TailVote::StreamEnd(end));
         }
         let exchange = clients.tail.take_exchange(context, generation, self);
-        let is_eligible =
-            |&client: &ClientKey| context.output.accepts_tail(client) && !clients.subscribers.is_replaying(client);
-        let eligible_clients = clients.iterate_clients().map(|(client, _)| client).filter(is_eligible).collect();
-        match self.route_tail_messages(clients, exchange.log.iterate_candidates(), &eligible_clients) {
-            Ok(messages) => {
-                let recipients = messages.into_iter().flat_map(|message| message.recipients).collect();
+        match self.list_tail_recipients(context, clients, &exchange.log) {
+            Ok(recipients) => {
                 let delivery = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
                 clients.tail.begin_vote(context, end, exchange, (recipients, delivery))
             }
             Err(_) => clients.tail.replace_vote(context.output, TailVote::Abstention),
         }
+    }
+
+    /// Whether a client would wait for the cut, if the stream of `generation` ended now.
+    pub fn has_tail_recipients(&mut self, context: &Context, clients: &mut ClientTable, generation: u64) -> bool {
+        let exchange = clients.tail.take_exchange(context, generation, self);
+        let recipients = self.list_tail_recipients(context, clients, &exchange.log);
+        clients.tail.restore_exchange(exchange);
+        self.is_intact() && recipients.is_ok_and(|recipients| !recipients.is_empty())
+    }
+
+    /// Whether the daemon has handled every item that it has acknowledged.
+    fn is_intact(&self) -> bool {
+        !self.has_failed && self.position == self.get_consumed_position()
+    }
+
+    fn list_tail_recipients(
+        &mut self,
+        context: &Context,
+        clients: &mut ClientTable,
+        log: &TailLog,
+    ) -> Result<BTreeSet<ClientKey>, ItemError> {
+        let is_eligible =
+            |&client: &ClientKey| context.output.accepts_tail(client) && !clients.subscribers.is_replaying(client);
+        let eligible_clients = clients.iterate_clients().map(|(client, _)| client).filter(is_eligible).collect();
+        let messages = self.route_tail_messages(clients, log.iterate_candidates(), &eligible_clients)?;
+        Ok(messages.into_iter().flat_map(|message| message.recipients).collect())
     }
 
     /// Returns those of `messages` that are for any of `eligible_clients`.

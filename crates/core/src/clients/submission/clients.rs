@@ -369,7 +369,10 @@ impl ClientTable {
         send_type: RecordType,
         delivery: Option<&Delivery>,
     ) -> Result<(), JoinError> {
-        let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return Ok(()) };
+        let Some(&Some(connection_id)) = self.ids_by_client.get(client) else {
+            self.tail.discarded_request_count += usize::from(self.tail.has_client(client));
+            return Ok(());
+        };
         let connection = self.connections.get_mut(&connection_id).expect("ids_by_client lists existing connections");
         let (record_type, group, content) = match request {
             Request::Send(content) => {
@@ -716,16 +719,24 @@ impl ClientTable {
         self.origin = Origin::new(first_seq);
     }
 
+    /// Discarded requests count only with the last notice, so that a stop which begins before that reports them.
+    #[inline]
+    pub fn count_discarded_requests(&mut self) {
+        if !self.tail.has_waiting_clients() {
+            self.discarded_request_count += std::mem::take(&mut self.tail.discarded_request_count);
+        }
+    }
+
     /// Gives a notice to every client that waits for no tail, and discards the unordered requests.
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
         let ending_clients = self.iterate_clients().filter(|&(client, _)| !self.tail.has_client(client));
         ending_clients
             .for_each(|(client, _)| output.end_client(client, self.subscribers.select_notice(client, reason)));
-        let discarded_request_count =
-            self.discarded_request_count + self.count_unconfirmed_requests() - self.count_costless_records();
+        self.tail.discarded_request_count += self.count_unconfirmed_requests() - self.count_costless_records();
+        self.count_discarded_requests();
         let next_table = Self {
             id_count: self.id_count,
-            discarded_request_count,
+            discarded_request_count: self.discarded_request_count,
             is_stopping: self.is_stopping,
             caller_time: self.caller_time,
             highest_token: self.highest_token,
