@@ -1,7 +1,7 @@
 //! A daemon's part in the [tail](crate::format::tail) of a generation that it has left: its vote, its log, and the clients
 //! whose notices wait for the cut.
 //!
-//! A client waits only if the log has a safe message for it. Its notice follows the cut, or a timeout.
+//! A client waits only if the log has a safe message for it, and any unreleased one. Its notice follows the cut, or a timeout.
 //!
 //! Invariant: a client that gets the marker gets every message for it up to the cut, or else up to the last known release.
 
@@ -214,7 +214,9 @@ impl Tail {
         if !has_elapsed(context, 2 * timeout) {
             ended.exchange.poll_requests(context);
         }
-        if ended.pending.is_some()
+        if ended.pending.is_some() && ended.exchange.log.is_released() {
+            self.end_clients(context.output);
+        } else if ended.pending.is_some()
             && (ended.poll_cut(context)
                 || has_elapsed(context, if has_next_generation { 2 * timeout } else { timeout }))
         {

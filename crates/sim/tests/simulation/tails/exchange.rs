@@ -83,6 +83,16 @@ fn survivors_without_a_majority_deliver_the_releases_that_one_of_them_knows() {
     assert_eq!(count_messages_of_a_minority(Setup::new()), [1; 4]);
 }
 
+#[test]
+fn tail_of_released_messages_waits_for_no_cut() {
+    let mut setup = Setup::new();
+    setup.send_message_without_release(2..6);
+    setup.crash_majority(4..6);
+    setup.simulation.run_for(4 * SECOND + 500 * MILLISECOND);
+    assert!(!setup.simulation.cluster.is_open(setup.clients[2]));
+    assert_eq!(setup.finish_run().0[..4], [1; 4]);
+}
+
 /// The survivors are non-voters, which the generation has admitted at version 8.
 #[test]
 fn exchange_begins_with_protocol_version_9() {
