@@ -12,4 +12,10 @@
 
 **Cost.** A majority's restart can lose the part of the history that 2.5 s do not copy. A replay of it fails explicitly. The end of the generation would have lost all of it.
 
+**Second fix.** That cost showed in about one of five such stops of the simulator's history campaign. A replica whose stop ends the quorum now copies its unowned segments before it reports its closure, while it still votes. The pass after its removal then only has the messages since, and the further copies. Repeating the pass is cheap, because the survey shows what has an owner.
+The stopping daemons can exit up to `removal_timeout` later, but the time without a quorum is unchanged. On the slow links of `stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up`, the stop takes 36 s instead of 26 s, so both bounds of that test are 10 s later. So the test below now measures the exits from the end of the quorum, and not from the notices.
+`restart_of_a_majority_keeps_the_history` and three seeds of that campaign show the fix.
+
+**Open.** A stopping leaf does not know whether the quorum will end, and a `leaf_only` daemon takes no copy before it is a replica. Both still have only 2.5 s. `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts` is the expected failure. Seed 369 of the campaign also still loses history, and was not traced.
+
 **Test.** `handover_of_the_history_leaves_a_majority_time_to_restart`.

@@ -19,6 +19,7 @@ use crate::format::datagram::compute_digest;
 use crate::format::messages::history::{HistoryMessage, Inventory, Offer, Shard, Span};
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
+use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
 /// The offers that an exiting daemon has open at once. Any other has one.
@@ -51,9 +52,18 @@ impl QueuedSegment {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    /// The ring has changed.
+    Repair,
+    /// This daemon's removal will end the quorum, which leaves little time. So it copies the unowned segments before that.
+    QuorumEnd,
+    Exit,
+}
+
 /// One pass over the store.
 struct Pass {
-    is_urgent: bool,
+    cause: Cause,
     directory: Directory,
     has_survey_ended: bool,
     /// Each segment of the store is in at most one of these three.
@@ -74,6 +84,7 @@ pub(super) struct Offers {
     ring_epoch: u32,
     /// When the pass for the present ring begins.
     pass_at: Option<Time>,
+    is_ending_quorum: bool,
     is_exiting: bool,
 }
 
@@ -110,6 +121,11 @@ fn find_segment(store: &HistoryStore, shard: Shard, span: Span) -> Option<&Segme
 }
 
 impl Pass {
+    /// Whether this daemon's stop waits for the pass.
+    fn is_urgent(&self) -> bool {
+        self.cause != Cause::Repair
+    }
+
     /// Iterates over the daemons that have answered, and that do not stop.
     fn iterate_running(&self) -> impl Iterator<Item = (&SocketAddr, &Source)> {
         self.directory.sources.iter().filter(|(_, source)| source.inventory.free_bytes.is_some())
@@ -118,7 +134,9 @@ impl Pass {
     fn queue_segment(&mut self, shard: Shard, Span { after, through }: Span) {
         let is_owner = |(_, source): &(_, &Source)| has_span(&source.inventory, shard, Span { after, through });
         let owner_count = self.iterate_running().filter(is_owner).count();
-        self.segments.insert(QueuedSegment { owner_count, through: Reverse(through), after, shard });
+        if owner_count == 0 || self.cause != Cause::QuorumEnd {
+            self.segments.insert(QueuedSegment { owner_count, through: Reverse(through), after, shard });
+        }
     }
 
     /// Iterates over the remaining segments that no running daemon has.
@@ -142,7 +160,7 @@ impl Pass {
             self.iterate_running().partition(|(_, source)| has_span(&source.inventory, shard, span));
         let first_member = owners.iter().map(|&(&address, _)| address).find(|&address| environment.is_member(address));
         let is_complete = shard == Shard::Log && owners.len() >= context.config.settings.commit_copies;
-        if is_complete || !(self.is_urgent || first_member == Some(own_address)) {
+        if is_complete || !(self.is_urgent() || first_member == Some(own_address)) {
             return None;
         }
         let all_holders = (0..segment.rows.len()).flat_map(|index| segment.get_entry(index).holders);
@@ -164,7 +182,7 @@ impl Pass {
             let lacks_space = !has_space_for(inventory, segment);
             (count_related(source), lacks_space, has_other_sender, !is_preferred, age_rank, tie_breaker)
         };
-        let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent || environment.is_member(address));
+        let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent() || environment.is_member(address));
         targets
             .filter(|(_, source)| can_keep(&source.inventory, store, segment))
             .filter(|(_, source)| owner_related_count.is_none_or(|count| count_related(source) < count))
@@ -197,7 +215,7 @@ impl Pass {
     }
 
     fn open_offers(&mut self, context: &mut Context, environment: &Environment, store: &HistoryStore) {
-        let max_offer_count = if self.is_urgent { MAX_URGENT_COUNT } else { 1 };
+        let max_offer_count = if self.is_urgent() { MAX_URGENT_COUNT } else { 1 };
         for _ in 0..MAX_EXAMINED_COUNT {
             let Some(queued) = (self.offers.len() < max_offer_count).then(|| self.segments.pop_first()).flatten()
             else {
@@ -246,7 +264,7 @@ impl Pass {
                 return false;
             }
             self.has_survey_ended = true;
-            let is_urgent = self.is_urgent;
+            let is_urgent = self.is_urgent();
             let segments = store.iterate_segments().filter(|&(shard, _)| is_urgent || shard == Shard::Log);
             segments.for_each(|(shard, segment)| self.queue_segment(shard, segment.span));
         }
@@ -258,23 +276,25 @@ impl Pass {
                     find_segment(store, shard, span).zip(self.directory.sources.get(&target))
             {
                 let (ages, round_trip) = (segment.times.map(|time| context.now - time), source.round_trip);
-                let offer = Offer { shard, span, ages, round_trip, is_urgent: self.is_urgent };
+                let offer = Offer { shard, span, ages, round_trip, is_urgent: self.cause != Cause::Repair };
                 outbox.send_message(context, target, HistoryMessage::Offer(offer));
             }
         }
-        if self.is_urgent && self.sent_bytes < context.counters.history_sent_bytes {
+        if self.is_urgent() && self.sent_bytes < context.counters.history_sent_bytes {
             (self.sent_bytes, self.progress_at) = (context.counters.history_sent_bytes, context.now);
         }
-        let stall_limit = if self.is_urgent {
+        let stall_limit = if self.is_urgent() {
             2 * context.get_duration(Timeouts::HISTORY_OFFER_TIMEOUT)
         } else {
             context.get_absence_limit()
         };
-        let max_duration = context.get_absence_limit() * if self.iterate_unowned().next().is_some() { 2 } else { 1 };
+        // Before the removal, all daemons that stop with this one wait for it.
+        let is_extended = self.cause == Cause::Exit && self.iterate_unowned().next().is_some();
+        let max_duration = context.get_absence_limit() * if is_extended { 2 } else { 1 };
         let has_ended = (self.segments.is_empty() && self.offers.is_empty())
             || context.check_deadline(self.progress_at + stall_limit)
-            || (self.is_urgent && context.check_deadline(self.started_at + max_duration));
-        if has_ended && self.is_urgent {
+            || (self.is_urgent() && context.check_deadline(self.started_at + max_duration));
+        if has_ended && self.cause == Cause::Exit {
             self.report_abandonment(context, store);
         }
         has_ended
@@ -282,8 +302,9 @@ impl Pass {
 }
 
 impl Offers {
+    /// Whether the last poll has left no pass for which a stop waits.
     pub fn is_handed_over(&self) -> bool {
-        self.is_exiting && self.pass.is_none()
+        !self.pass.as_ref().is_some_and(|pass| pass.is_urgent())
     }
 
     pub fn handle_inventory(&mut self, context: &Context, source: SocketAddr, inventory: &Inventory) {
@@ -296,17 +317,18 @@ impl Offers {
         }
     }
 
-    fn start_pass(&mut self, context: &Context, environment: &Environment, store: &HistoryStore, is_urgent: bool) {
+    fn start_pass(&mut self, context: &Context, environment: &Environment, store: &HistoryStore, cause: Cause) {
+        let is_urgent = cause != Cause::Repair;
         let has_messages = store
             .iterate_segments()
             .any(|(shard, segment)| (is_urgent || shard == Shard::Log) && !segment.rows.is_empty());
-        let expired_position = if is_urgent { store.expired_position } else { 0 };
+        let expired_position = if cause == Cause::Exit { store.expired_position } else { 0 };
         self.pass = (has_messages || expired_position > 0).then(|| {
             let mut directory = Directory::default();
             directory.start_survey(context, environment, is_urgent && has_messages);
             directory.stated_position = expired_position;
             Box::new(Pass {
-                is_urgent,
+                cause,
                 directory,
                 has_survey_ended: false,
                 segments: BTreeSet::new(),
@@ -327,8 +349,15 @@ impl Offers {
         store: &HistoryStore,
         outbox: &mut Outbox,
     ) {
+        if environment.is_stopping
+            && !environment.is_exiting
+            && environment.sequencer.is_some_and(Sequencer::is_stop_ending_quorum)
+            && !std::mem::replace(&mut self.is_ending_quorum, true)
+        {
+            self.start_pass(context, environment, store, Cause::QuorumEnd);
+        }
         if environment.is_exiting && !std::mem::replace(&mut self.is_exiting, true) {
-            self.start_pass(context, environment, store, true);
+            self.start_pass(context, environment, store, Cause::Exit);
         }
         if std::mem::replace(&mut self.ring_epoch, environment.ring_epoch) != environment.ring_epoch {
             self.pass_at = self.pass_at.or(Some(context.now + context.get_duration(Timeouts::HISTORY_REPAIR_DELAY)));
@@ -337,7 +366,7 @@ impl Offers {
             && !environment.is_stopping
             && environment.is_member(context.config.address)
         {
-            self.start_pass(context, environment, store, false);
+            self.start_pass(context, environment, store, Cause::Repair);
         }
         self.pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));
     }

@@ -82,13 +82,14 @@ impl Stop {
     }
 
     /// Returns whether the clients have their backlogs, and other replicas have copied this daemon's payloads or have
-    /// copied none for `removal_timeout`.
+    /// copied none for `removal_timeout`. A stop that ends the quorum also hands over the history first.
     fn check_closure(&mut self, context: &mut Context, participant: &Participant) -> bool {
         let progress = participant.get_handover_progress();
         self.handover.take_if(|(previous_progress, _)| Some(*previous_progress) != progress);
         self.handover = self.handover.or(progress.map(|progress| (progress, context.now)));
         self.handover.is_none_or(|(_, since)| context.now - since >= context.get_absence_limit())
             && !context.output.has_client_backlog()
+            && participant.has_handed_over_history()
     }
 
     fn send_report(&mut self, context: &mut Context, participant: &mut Participant) {

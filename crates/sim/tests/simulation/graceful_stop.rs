@@ -862,7 +862,9 @@ fn handover_of_the_history_leaves_a_majority_time_to_restart() {
     members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
     let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
     members.wait_for_notices(&hosts, 3 * SECOND);
-    members.wait_for_exits(&hosts, 4 * SECOND);
+    let has_lost_quorum = |cluster: &ordercast_sim::Cluster| cluster.get_status(running_host).state == State::NoQuorum;
+    members.simulation.wait_until("the quorum has ended", 11 * SECOND, has_lost_quorum);
+    members.wait_for_exits(&hosts, 3 * SECOND);
     members.simulation.cluster.heal_fault(stop);
     members.simulation.run_for(11 * SECOND);
     assert_eq!(members.finish_run(&[running_host]).0, [End::Drained]);

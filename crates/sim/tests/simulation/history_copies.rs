@@ -6,7 +6,9 @@ use ordercast_wire::cursor::Cursor;
 use ordercast_wire::request::Service;
 use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
 
-use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters, has_all_replicas};
+use crate::support::{
+    MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers, has_all_replicas,
+};
 
 const PAYLOAD_BYTES: usize = 10_000;
 
@@ -222,4 +224,43 @@ fn daemon_keeps_its_history_across_incarnations() {
         cluster.simulation.wait_until_formed();
     }
     cluster.finish_with_complete_replay();
+}
+
+/// The 2 leaves accept no copy after 2.5 s without a quorum, and the copies take longer.
+fn restart_majority(are_leaves_leaf_only: bool) {
+    let mut simulation = Simulation::new(disable_followers(build_ring_parameters(5, 3)));
+    (3..5).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = are_leaves_leaf_only);
+    simulation.start_cluster(5);
+    let mut cluster = FilledCluster::fill_history(simulation, 400);
+    let members = cluster.simulation.cluster.list_ring_members();
+    let leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let limit = Impairment::RateLimit { kilobits_per_second: 3200, queue_bytes: 64 << 10 };
+    let rules = leaves.iter().map(|&leaf| LinkRule::impair_inbound(&[leaf], Filter::Kind("History"), limit));
+    let slow_links = cluster.simulation.cluster.inject_fault(Fault::Noise(rules.collect()));
+    cluster.restart_daemons(&members);
+    cluster.simulation.cluster.heal_fault(slow_links);
+    cluster.finish_with_complete_replay();
+}
+
+/// Bug 2204.
+#[test]
+fn restart_of_a_majority_keeps_the_history() {
+    restart_majority(false);
+}
+
+/// The open rest of bug 2204: a `leaf_only` daemon takes copies only after the stopping members have left the ring.
+#[test]
+#[should_panic(expected = "Some(Lost)")]
+fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts() {
+    restart_majority(true);
+}
+
+/// Bug 3003, which is open. The 9 followers have space for 36 MiB, and the 3 copies take 15 MB.
+#[test]
+#[should_panic(expected = "Some(Expired)")]
+fn history_of_one_busy_sender_uses_the_space_of_all_followers() {
+    let mut parameters = build_ring_parameters(12, 3);
+    parameters.settings.commit_copies = 3;
+    (parameters.tuning.replica_count, parameters.tuning.history_bytes) = (Some(12), 4 << 20);
+    FilledCluster::start_cluster(parameters, 500).finish_with_complete_replay();
 }

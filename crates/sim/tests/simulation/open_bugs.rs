@@ -241,7 +241,13 @@ fn replay_has_no_message_from_after_a_leave() {
 
 /// Bug 2204.
 #[test]
-#[should_panic(expected = "LossInStopWithoutQuorum: ")]
 fn graceful_restart_of_a_majority_keeps_the_history() {
-    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[369, 115, 130, 168]);
+    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168]);
+}
+
+/// The open rest of bug 2204.
+#[test]
+#[should_panic(expected = "LossInStopWithoutQuorum: ")]
+fn every_graceful_restart_of_a_majority_keeps_the_history() {
+    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[369]);
 }

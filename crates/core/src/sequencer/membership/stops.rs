@@ -82,6 +82,14 @@ impl Sequencer {
         self.has_quorum && (self.stops.is_empty() || self.find_quorum_index(self.iterate_running_slots()).is_some())
     }
 
+    /// Whether every stopping daemon has its barrier, and the running ones will have to wait for their restarts.
+    pub fn is_stop_ending_quorum(&self) -> bool {
+        !self.stops.is_empty()
+            && self.stops.count_before_barrier() == 0
+            && self.iterate_running_slots().next().is_some()
+            && !self.has_running_quorum()
+    }
+
     /// Whether the daemon in `slot` is removed once it is no ring member.
     pub fn is_due_for_removal(&self, slot: Slot) -> bool {
         self.get_daemon(slot).pending_removal.is_some() || self.stops.get_phase(slot) == StopPhase::Closed

@@ -42,8 +42,12 @@ impl Backlog {
     }
 
     fn wait_until_exited(&mut self, hosts: &[HostIndex]) -> std::time::Duration {
+        self.wait_until_exited_within(hosts, 30 * SECOND)
+    }
+
+    fn wait_until_exited_within(&mut self, hosts: &[HostIndex], timeout: std::time::Duration) -> std::time::Duration {
         let has_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
-        self.cluster.simulation.wait_until("the hosts have exited", 30 * SECOND, has_exited)
+        self.cluster.simulation.wait_until("the hosts have exited", timeout, has_exited)
     }
 
     /// Asserts that all of `hosts` run, and that each holder waits for the handover. A majority also waits for the
@@ -253,7 +257,13 @@ fn backoff_leaves_no_handover_without_a_holder() {
 
 /// Stops `hosts`, which leave no daemon that can be a holder. The recipient resumes after `pause_duration`, and its
 /// catch-up takes longer than `removal_timeout`.
-fn restart_during_catch_up(mut backlog: Backlog, hosts: &[HostIndex], pause_duration: std::time::Duration) {
+/// `copy_duration` is the time for which the daemons then hand over the history, if their stop ends the quorum.
+fn restart_during_catch_up(
+    mut backlog: Backlog,
+    hosts: &[HostIndex],
+    pause_duration: std::time::Duration,
+    copy_duration: std::time::Duration,
+) {
     let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 64 << 10 };
     backlog.cluster.inject_fault(Fault::SlowLink(backlog.cluster.followers.clone(), capacity));
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.to_vec()));
@@ -262,7 +272,7 @@ fn restart_during_catch_up(mut backlog: Backlog, hosts: &[HostIndex], pause_dura
     let initial_progress = backlog.list_handover_progress(hosts);
     backlog.cluster.run_for(3 * SECOND);
     assert_ne!(backlog.list_handover_progress(hosts), initial_progress, "the catch-up does not count as progress");
-    let wait = 3 * SECOND + backlog.wait_until_exited(hosts);
+    let wait = 3 * SECOND + backlog.wait_until_exited_within(hosts, 30 * SECOND + copy_duration) - copy_duration;
     backlog.restart_after_exit(hosts, stop);
     assert!(wait > 13 * SECOND, "the catch-up is too short for this test: wait = {wait:?}");
 }
@@ -271,7 +281,7 @@ fn restart_during_catch_up(mut backlog: Backlog, hosts: &[HostIndex], pause_dura
 fn stop_of_all_eligible_hosts_waits_for_a_suspended_recipient() {
     let backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 2000);
     let hosts = Vec::from_iter((0..REPLICA_COUNT).chain(backlog.cluster.leaves[1..4].to_vec()));
-    restart_during_catch_up(backlog, &hosts, 3 * SECOND);
+    restart_during_catch_up(backlog, &hosts, 3 * SECOND, std::time::Duration::ZERO);
 }
 
 #[test]
@@ -279,7 +289,7 @@ fn stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up() {
     let backlog = Backlog::order_messages(ReplicaCluster::start_default(), 2000);
     let absent_hosts = [backlog.recipient.host, backlog.cluster.sender.host];
     let hosts = Vec::from_iter((0..24).filter(|host| !absent_hosts.contains(host)));
-    restart_during_catch_up(backlog, &hosts, SECOND);
+    restart_during_catch_up(backlog, &hosts, SECOND, 10 * SECOND);
 }
 
 /// Only the paused recipient and the crashed sender get no signal. The stop waits for those two, until the one has caught
