@@ -17,8 +17,9 @@ const SEGMENTS_PER_DURATION: u32 = 16;
 const INDEX_DIVISOR: usize = 4;
 /// The segments that one poll frees.
 const MAX_DISCARD_COUNT: usize = 64;
-/// An inventory lists at most this many spans of each shard, the latest ones.
-const MAX_SPAN_COUNT: usize = 32;
+/// An inventory lists at most this many spans of each shard, the latest ones. A handover to nearly full stores scatters
+/// a shard, and the others are never read. This allows for every second segment of the default `history_bytes`.
+const MAX_SPAN_COUNT: usize = 1024;
 /// A replay from the oldest position omits what expires within this time, so that it can begin before that.
 const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(2);
 
@@ -238,12 +239,21 @@ impl HistoryStore {
     /// See [`Inventory::expiring_position`](crate::format::messages::history::Inventory::expiring_position).
     pub(super) fn find_expiring_position(&self, context: &Context) -> u64 {
         let duration = context.config.tuning.history_duration;
-        let max_age = duration - MAX_EXPIRY_MARGIN.min(duration / 8);
-        let is_nearly_full = 8 * self.get_free_bytes() < self.memory_bytes;
+        self.find_position_before(context.now, duration - MAX_EXPIRY_MARGIN.min(duration / 8))
+    }
+
+    /// Returns the last position in the segments that have reached `max_age`, or are the oldest eighth of a nearly full store.
+    fn find_position_before(&self, now: Time, max_age: Duration) -> u64 {
+        // The eviction follows the age in all shards together, so a shard that has started recently loses nothing.
+        let kept_time = (8 * self.get_free_bytes() < self.memory_bytes).then(|| {
+            let mut times = Vec::from_iter(self.iterate_segments().map(|(_, segment)| segment.times[1]));
+            let index = times.len() / 8;
+            *times.select_nth_unstable(index).1
+        });
+        let is_expiring = |segment: &Segment| now - segment.times[1] >= max_age || Some(segment.times[1]) < kept_time;
         let find_position = |list: &SegmentList| {
-            let old_count = list.segments.partition_point(|segment| context.now - segment.times[1] >= max_age);
-            let expiring_count = old_count.max(if is_nearly_full { list.segments.len() / 8 } else { 0 });
-            list.segments.range(..expiring_count).rev().find_map(|segment| Some(segment.rows.last()?.position))
+            let expiring = list.segments.range(..list.segments.partition_point(is_expiring));
+            expiring.rev().find_map(|segment| Some(segment.rows.last()?.position))
         };
         self.lists.values().filter_map(find_position).max().unwrap_or(0)
     }
@@ -314,5 +324,36 @@ impl HistoryStore {
     /// For tests: changes every stored message.
     pub fn corrupt_messages(&mut self) {
         self.lists.values_mut().flat_map(|list| &mut list.segments).for_each(Segment::corrupt_bodies);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a full store, with one segment for each message. Its time is its position.
+    fn build_store(messages: impl Iterator<Item = (Shard, u64)>) -> HistoryStore {
+        let mut store = HistoryStore::default();
+        for (shard, position) in messages {
+            let mut segment = Segment::new(Time(position), position - 1);
+            segment.push_entry(Entry { position, previous_position: position - 1, holders: &[], body: b"body" });
+            segment.span.through = position;
+            store.insert_segment(shard, segment);
+        }
+        store
+    }
+
+    /// Bug 4101.
+    #[test]
+    fn recent_shard_of_a_full_store_is_not_about_to_expire() {
+        let store = build_store((1..=80).map(|position| (Shard::Holder((position > 64).into()), position)));
+        assert_eq!(store.find_position_before(Time(100), Duration::from_secs(60)), 10);
+    }
+
+    /// Bug 4102.
+    #[test]
+    fn inventory_lists_every_span_of_a_scattered_shard() {
+        let store = build_store((1..=1000).map(|index| (Shard::Holder(0), 2 * index)));
+        assert_eq!(store.list_spans().len(), 1000);
     }
 }
