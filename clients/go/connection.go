@@ -81,8 +81,8 @@ func (c *Connection) Subscribe(ctx context.Context, start Start, targets ...Targ
 			return newArgumentError("start is in the past, so the call must precede every other join")
 		}
 		err := c.channel.writeRequest(&subscription)
-		if err == nil && start.kind == startAfter {
-			c.channel.continuation = start
+		if err == nil && start != StartNow() {
+			c.channel.continuation, c.channel.awaitsReplay = start, true
 		}
 		return err
 	})

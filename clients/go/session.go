@@ -36,6 +36,8 @@ type session struct {
 	// continuation is after the cursor of the last received event, if there is one.
 	continuation  Start
 	hasTailMarker bool
+	// Until a requested replay's first Progress, an earlier direct message would move the cursor past it.
+	awaitsReplay bool
 	// hasProgress is whether a Progress has arrived, which the application need not have received.
 	hasProgress bool
 	// outcome is the answer to PREDECESSOR, until it is applied. It passes the queued events.
@@ -228,11 +230,13 @@ func (s *session) advanceCursor(event Event) {
 	}
 	switch event := event.(type) {
 	case *Message:
-		s.continuation = StartAfter(event.Cursor)
+		if !s.awaitsReplay {
+			s.continuation = StartAfter(event.Cursor)
+		}
 	case *View:
 		s.continuation = StartAfter(event.Cursor)
 	case *Progress:
-		s.continuation = StartAfter(event.Cursor)
+		s.continuation, s.awaitsReplay = StartAfter(event.Cursor), false
 	case *TailMarker:
 		s.hasTailMarker = true
 	}

@@ -200,7 +200,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
           this.#joinCount--;
           throw failure.error;
         }
-        if (typeof start !== "string") this.#channel.session.lastCursor = start;
+        if (start !== "now") this.#channel.session.beginReplay(typeof start === "string" ? undefined : start);
       },
     });
     this.#joinCount++;

@@ -67,6 +67,8 @@ export class Session {
   #isDaemonFull = false;
   #isDiscarding = false;
   #hasTailMarker = false;
+  /** Until a requested replay's first progress, an earlier direct message would move the cursor past it. */
+  #awaitsReplay = false;
   #decoder = new EventDecoder(0n);
   readonly #incompleteFrame = Buffer.allocUnsafeSlow(LENGTH_BYTES + MAX_FRAME_LENGTH);
   #incompleteBytes = 0;
@@ -254,11 +256,17 @@ export class Session {
     this.#appendBatch(event);
   }
 
+  beginReplay(startCursor: Cursor | undefined): void {
+    this.lastCursor = startCursor;
+    this.#awaitsReplay = true;
+  }
+
   /** `subscribed` is no cursor, because it can precede the report of a gap. */
   #applyEvent(event: ConnectionEvent): void {
     const { type } = event;
     if (type === "tail_marker") this.#hasTailMarker = true;
-    if (this.#hasTailMarker) return;
+    if (type === "progress") this.#awaitsReplay = false;
+    if (this.#hasTailMarker || this.#awaitsReplay) return;
     if (type === "message" || type === "view") this.lastCursor = event;
     else if (type === "progress") this.lastCursor = parseCursor(event.cursor);
   }

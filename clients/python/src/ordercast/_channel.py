@@ -197,8 +197,8 @@ class Channel:
         if start is not None and (session.has_joined or self._calls.request_queue):
             raise ValueError(f"after is '{start}', so the call must precede every other join")
         yield from self._submit_request(frame, timeout)
-        if isinstance(start, Cursor):
-            session.start_cursor = start
+        if start is not None:
+            session.begin_replay(start if isinstance(start, Cursor) else None)
 
     def _submit_request(self, frame: bytes, timeout: float | None) -> Operation:
         deadline = get_deadline(timeout)

@@ -51,6 +51,8 @@ class Session:
         """That of the last message, view or `Progress` that the application has taken before any tail marker."""
         self.has_tail_marker = False
         self.start_cursor: Cursor | None = None
+        self._awaits_replay = False
+        """Until a requested replay's first `Progress`, an earlier direct message would move the cursor past it."""
         self.has_joined = False
         self.outcome: Outcome | None = None
         self.request_count = 0
@@ -127,7 +129,7 @@ class Session:
         if type(event) is Message:
             name_bytes = len(event.sender.name) + len("".join(event.groups))
             self.taken_bytes += _MIN_EVENT_BYTES + name_bytes + len(event.payload)
-            if not self.has_tail_marker:
+            if not (self.has_tail_marker or self._awaits_replay):
                 self.last_position = event.position
             return event
         if type(event) is View:
@@ -152,6 +154,9 @@ class Session:
         if events and type(events[-1]) is Message:
             self._apply_event(events[-1])
         return events
+
+    def begin_replay(self, start_cursor: Cursor | None) -> None:
+        self.start_cursor, self.last_position, self._awaits_replay = start_cursor, None, True
 
     def get_last_cursor(self) -> Cursor | None:
         return self.start_cursor if self.last_position is None else Cursor(self.generation, self.last_position)
@@ -282,5 +287,6 @@ class Session:
         if type(event) is View and self.tracks_views:
             self.members.apply_event(event)
         self.has_tail_marker |= type(event) is TailMarker
-        if isinstance(event, Message | View | Progress) and not self.has_tail_marker:
+        self._awaits_replay &= type(event) is not Progress
+        if isinstance(event, Message | View | Progress) and not (self.has_tail_marker or self._awaits_replay):
             self.last_position = event.cursor.position

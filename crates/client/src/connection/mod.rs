@@ -43,6 +43,8 @@ pub struct Connection {
     grant: Grant,
     last_cursor: Option<Cursor>,
     has_tail_marker: bool,
+    /// Until a requested replay's first `Progress`, an earlier direct message would move the cursor past it.
+    awaits_replay: bool,
     /// Whether it has accepted a join or a subscription.
     has_joined: bool,
     request_count: u64,
@@ -87,6 +89,7 @@ let connection = Connection::connect(socket_path)?;
             grant,
             last_cursor: None,
             has_tail_marker: false,
+            awaits_replay: false,
             has_joined: false,
             request_count: 0,
             sent_bytes: 0,

@@ -130,14 +130,17 @@ assert_eq!(names, [connection.get_name()]);
                 message.position
             }
             EventRef::View(view) => view.position,
-            EventRef::Subscription(SubscriptionEvent::Progress { position, .. }) => position,
+            EventRef::Subscription(SubscriptionEvent::Progress { position, .. }) => {
+                self.awaits_replay = false;
+                position
+            }
             // `Subscription` is no cursor, because it can precede the report of a gap.
             _ => {
                 self.has_tail_marker |= event == EventRef::TailMarker;
                 return Ok(event);
             }
         };
-        if !self.has_tail_marker {
+        if !self.has_tail_marker && !self.awaits_replay {
             self.last_cursor = Some(Cursor { generation: self.grant.generation, position });
         }
         Ok(event)

@@ -29,8 +29,9 @@ while !matches!(connection.receive(None)?, Event::Message(_)) {}
         let targets = targets.iter().map(Target::borrow_target).collect();
         self.submit_subscription(&SubscriptionRequest::Subscribe { start, targets })?;
         self.has_joined = true;
-        if let Start::After(cursor) = start {
-            self.last_cursor = Some(cursor);
+        if start != Start::Now {
+            self.last_cursor = if let Start::After(cursor) = start { Some(cursor) } else { None };
+            self.awaits_replay = true;
         }
         Ok(())
     }

@@ -258,8 +258,9 @@ public final class Connection implements AutoCloseable {
         new Request(frame) {
           @Override
           OrdercastException complete(OrdercastException failure) {
-            if (failure == null && start.cursor != null) {
+            if (failure == null && start != Start.NOW) {
               channel.session.lastCursor = start.cursor;
+              channel.session.awaitsReplay = true;
             }
             return failure;
           }

@@ -32,6 +32,9 @@ final class Session {
   /** That of the last taken message, view or progress event before any tail marker, or null. */
   Cursor lastCursor;
 
+  /** Until a replay's first progress, an earlier direct message would move the cursor past it. */
+  boolean awaitsReplay;
+
   /** Whether a progress event has arrived, which the application need not have taken. */
   boolean hasProgress;
 
@@ -282,12 +285,13 @@ final class Session {
   /** {@link Event.Subscribed} is no cursor, because it can precede the report of a gap. */
   private void advanceCursor(Event event) {
     Cursor cursor = lastCursor;
-    if (event instanceof Event.Message message) {
+    if (event instanceof Event.Message message && !awaitsReplay) {
       cursor = message.cursor();
     } else if (event instanceof Event.View view) {
       cursor = view.cursor();
     } else if (event instanceof Event.Progress progress) {
       cursor = progress.cursor();
+      awaitsReplay = false;
     } else if (event instanceof Event.TailMarker) {
       hasTailMarker = true;
     }
