@@ -30,3 +30,5 @@
 
 **Tests.** `datagram_limits.rs`, the two former expected failures in `founding.rs` and `network_failures.rs`, and `daemons_behind_a_black_hole_send_smaller_packets` with real daemons.
 The tests of a leaf that no upstream can serve now use a path below the smallest size.
+
+**Open.** A path of 600 bytes still carries no large message. `tests/open_bugs/bug_1056_small_path_disconnects_clients.py` is the expected failure.

@@ -21,3 +21,5 @@
 **Limit.** A daemon that runs for under 5% of the time needs longer for those 0.5 s.
 
 **Tests,** in `throttled_daemons.rs`. The first was the expected failure.
+
+**Open.** A daemon that runs for 1% of the time gives no notice within 20 s. `tests/open_bugs/bug_1504_throttled_daemon_gives_late_notice.py` is the expected failure.

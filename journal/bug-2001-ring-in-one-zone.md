@@ -46,3 +46,5 @@ The test that showed this is that of [1620](bug-1620-stalls-hide-a-lag.md). It p
 **Cost.** A late zone causes one or two reformations, and up to a third of the followers move. The copies of a payload now cross zones, as they do with labels.
 
 **Tests.** `zone_spread` and `payload_survives_an_unlabeled_zone_whose_links_were_slow` in the simulator, and the mutation `one-holder-domain`.
+
+**Open.** A zone that is not contiguous can still have the ring's majority. `tests/open_bugs/bug_2001_unlabeled_zone_ends_generation.py` is the expected failure.

@@ -24,3 +24,5 @@ Two clusters on one machine that have the same key and the same daemon names del
 **What remains.** A daemon that moves to another machine or container and back, or changes both its user and its socket, is a clone.
 
 **Tests.** `process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster`, and the other tests in `presence_file.rs`.
+
+**Open.** A daemon that returns to its old state files still revives a generation. `tests/open_bugs/bug_2004_moved_daemon_revives_generation.py` is the expected failure.

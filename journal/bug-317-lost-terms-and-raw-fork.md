@@ -45,3 +45,5 @@ What remains is a faster recovery of the ring, or a longer `lease` on all candid
 
 **Since [`max_lease_ms`](longest-lease.md)**, unequal leases are safe in every generation, so an application can raise its lease one candidate at a time.
 The default stays at 0.3 s. The 0.6 s that outlasts this stall would double each failover, and the lost terms are an outage of one lease and no wrong answer.
+
+**Open.** A majority that reboots with a lower `max_lease_ms` elects a leader during a longer term. `tests/open_bugs/bug_317_lower_max_lease_overlaps_terms.py` is the expected failure.

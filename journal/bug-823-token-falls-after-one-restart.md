@@ -11,3 +11,5 @@
 **Test.** `test_token_rises_although_every_founder_has_restarted`, in which only one of two founders has the token. The script held once with its directory on a tmpfs, and was broken on a disk before the third fix. The test covers both.
 
 **Final fix.** Tokens no longer depend on a candidate's clock, so a reboot loses nothing that matters: see [`fencing-tokens.md`](fencing-tokens.md).
+
+**Open.** The case that remains is that of 306. `tests/open_bugs/bug_306_token_falls_after_reboot.py` is the expected failure.

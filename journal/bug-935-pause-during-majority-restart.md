@@ -20,3 +20,5 @@ A wait for every daemon with a generation file was rejected, because it would de
 `founding_waits_for_a_silent_host_only_while_that_can_keep_the_previous_generation` bounds the cost.
 
 The script held in 3 of 3 runs.
+
+**Open.** A majority's crash still disconnects the paused daemon's clients. `tests/open_bugs/bug_935_majority_crash_during_pause.py` is the expected failure.

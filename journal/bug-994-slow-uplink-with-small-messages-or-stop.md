@@ -122,3 +122,5 @@ Its replacement has outages of 1 s and 8 seeds instead of 4. The cells count the
 | 1 s | 16 | 0 |
 
 With 40 outages of 600 ms, the leaf was removed in 16 of 16 seeds, but mostly while it advanced. That was [2150](bug-2150-advancing-leaf-is-removed.md).
+
+**Open.** An uplink of 40 kbit/s still ends in a notice. `tests/open_bugs/bug_994_slow_uplink_disconnects_clients.py` is the expected failure.

@@ -8,16 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import ordercast
-from cluster import Cluster, connect_library, get_address, list_ring_members, read_status
-from harness import run_command, run_script, wait_until
-
-
-def set_partition(cluster, indexes):
-    inside = ", ".join(get_address(index) for index in indexes)
-    outside = ", ".join(get_address(index) for index in cluster.indexes if index not in indexes)
-    lines = ["flush ruleset", "table ip faults {", "chain input {", "type filter hook input priority 0;"]
-    lines += [f"ip saddr {{ {a} }} ip daddr {{ {b} }} drop" for a, b in [(inside, outside), (outside, inside)]]
-    run_command("nft", "--file", "-", input_text="\n".join([*lines, "}", "}\n"]))
+from cluster import Cluster, connect_library, list_ring_members, read_status
+from harness import run_script, wait_until
 
 
 def take_generation_files(index):
@@ -40,7 +32,7 @@ def check_promise(executable, is_control):
     minority, leaf_index = list_ring_members(0)[:5], cluster.wait_for_role("leaf")[0]
     majority = [index for index in cluster.indexes if index not in minority]
     old_generation, old_client = read_status(leaf_index)["generation"], connect_library(minority[0])
-    set_partition(cluster, minority)
+    cluster.set_partition(minority)
     cluster.end_daemons(majority)
     old_files = {} if is_control else take_generation_files(leaf_index)
     cluster.start_daemons(majority)
@@ -49,7 +41,7 @@ def check_promise(executable, is_control):
     cluster.end_daemons([leaf_index])
     for path, text in old_files.items():
         path.write_text(text)
-    set_partition(cluster, [*minority, leaf_index])
+    cluster.set_partition([*minority, leaf_index])
     cluster.start_daemons([leaf_index])
     with suppress(ordercast.OrdercastError, TimeoutError):
         flush_message(old_client, 14)

@@ -3,10 +3,8 @@
 The control restarts the daemons with their state files.
 """
 
-from pathlib import Path
-
 import ordercast
-from cluster import Cluster, get_socket_path
+from cluster import Cluster, delete_state_files, get_socket_path
 from harness import run_command, run_script
 
 
@@ -24,8 +22,7 @@ def check_promise(executable, is_control):
     first_token = run_candidate()
     cluster.end_daemons(cluster.indexes)
     if not is_control:
-        for path in [*Path().glob("*.sock.*"), *Path("/dev/shm").iterdir()]:
-            path.unlink()
+        delete_state_files(cluster.indexes)
     cluster.environment = None
     cluster.start_cluster()
     second_token = run_candidate()

@@ -44,6 +44,13 @@ def list_ring_members(index):
     return [int(name[1:]) for name in wait_until("a ring", lambda: read_status(index).get("ring"))]
 
 
+def delete_state_files(indexes):
+    """Has the effect of a reboot, because a file in /dev/shm counts only with its link or copy beside the socket."""
+    for index in indexes:
+        for path in Path().glob(f"{get_socket_path(index)}.*"):
+            path.unlink()
+
+
 class Cluster:
     """`settings` is TOML text for every daemon, and `extra_settings` for single ones. Both use dotted keys for tables.
 
@@ -130,6 +137,15 @@ class Cluster:
         finally:
             stop_event.set()
             thread.join()
+
+    def set_partition(self, indexes, condition=""):
+        """Drops the datagrams between `indexes` and the others that match `condition`, and no longer any other."""
+        inside = ", ".join(get_address(index) for index in indexes)
+        outside = ", ".join(get_address(index) for index in self.indexes if index not in indexes)
+        lines = ["flush ruleset", "table ip faults {", "chain input {", "type filter hook input priority 0;"]
+        for sources, destinations in [(inside, outside), (outside, inside)]:
+            lines.append(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} {condition} drop")
+        run_command("nft", "--file", "-", input_text="\n".join([*lines, "}", "}\n"]))
 
     def read_memory_mib(self, index):
         lines = Path(f"/proc/{self.processes[index].pid}/status").read_text().splitlines()
