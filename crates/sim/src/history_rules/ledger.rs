@@ -93,7 +93,10 @@ fn list_removed_hosts(cluster: &Cluster, generation: u64) -> Vec<HostIndex> {
     let Some(member) = members.max_by_key(|node| node.get_history_range().map(|[_, end]| end)) else {
         return Vec::new();
     };
-    let removed = nodes.filter(|&(host, node)| !is_stopping(node) && !member.has_admitted(&get_host_name(host)));
+    // A daemon that its stop has removed hands its store over, unless a fault prevents that.
+    let is_disturbed = cluster.has_fault_since(cluster.now, |fault| !matches!(fault, Fault::Stop(_)));
+    let removed = nodes
+        .filter(|&(host, node)| (is_disturbed || !is_stopping(node)) && !member.has_admitted(&get_host_name(host)));
     removed.map(|(host, _)| host).collect()
 }
 

@@ -2,8 +2,8 @@
 
 use ordercast_core::status::{DemotionReason, Event};
 use ordercast_sim::{
-    FIRST_SEED_WITH_SPEEDS, FIRST_SEED_WITH_SUBSCRIBERS, Report, TraceLevel, run_operations, run_ring_loss, run_seed,
-    run_seed_with_bulk_clients,
+    FIRST_SEED_WITH_SPEEDS, FIRST_SEED_WITH_SUBSCRIBERS, Report, TraceLevel, run_history_faults, run_operations,
+    run_ring_loss, run_seed, run_seed_with_bulk_clients,
 };
 use rayon::prelude::*;
 
@@ -43,6 +43,17 @@ fn quick_set_with_subscribers_passes() {
     run_seeds(build_seeds(20));
     run_in_parallel(run_ring_loss, build_seeds(4));
     run_in_parallel(run_operations, build_seeds(4));
+}
+
+#[test]
+fn quick_set_of_history_faults_passes() {
+    run_in_parallel(run_history_faults, 0..24);
+}
+
+/// Bug 4101. A nearly full store has a shard that has begun recently.
+#[test]
+fn full_store_withholds_only_its_oldest_eighth_from_a_replay() {
+    run_in_parallel(run_history_faults, [68, 214, 258]);
 }
 
 fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {
