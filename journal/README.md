@@ -33,6 +33,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 
 ## Failure detection and recovery
 
+- [The survivors' exchange of their last safe messages](tail-exchange.md)
 - [One score for slow replicas](one-detector.md)
 - [Late leaves](late-leaves.md)
 - [One clock for the failure detectors](detector-clock.md)
@@ -51,6 +52,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Changes of the host list](host-list-changes.md)
 - [Following the network](network-changes.md)
 - [Upgrades, and timeouts that change by reload](dynamic-settings.md)
+- [Which version a cluster starts with](protocol-version-9.md)
 - [One stop procedure](graceful-stop.md)
 - [`ordercast stop --cluster`](stop-cluster-command.md)
 
@@ -83,6 +85,9 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 ## Resumption
 
 - [The history and its replay](history.md)
+- [The handover of the history in a stop](history-handover.md)
+- [Replays that a stop or a failure abandons](abandoned-replays.md)
+- [Who owns the cursor, the members and the denials](stream-state-ownership.md)
 - [The client frames of resumption, resending and prefixes](resumption-frames.md)
 - [Resumption in the libraries, the checker and the benchmark](resuming-clients.md)
 - [From a replay to the live events](replay-and-join.md)
@@ -129,6 +134,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The model check](model-check.md)
 - [Fuzzing the datagram handler](fuzzing.md)
 - [The history checker](history-checker.md)
+- [Simulated faults around replays](history-simulation.md)
 - [The faults that explain a disconnect or a lost send](checker-excuses.md)
 - [The independent check](independent-check.md)
 - [The load generator](load-generator.md)
