@@ -44,6 +44,15 @@ A bug is assigned by the kind of violation and the run's faults. Only the seeds 
 - 2608, 2611 and 3002. Runs have 48 MiB/s and filters above the limit, but no `SlowReplay` was traced to either. At that rate the history reaches back only 2 s.
 - The changed bit of 2204. No run corrupts a store.
 
+## Finds in the fixes
+
+| Build | Find |
+| --- | --- |
+| With the history's own memory | 4180, and `expired` before the first page of a replay from the oldest position |
+| With the report of abandoned replays | The checker rejected that report's join of `$daemons`. It now accepts exactly that view |
+| With all holders serving a replay | 4101, and [4182](bug-4182-replay-below-capacity-expires.md), which is open |
+| With a store that outlives its incarnation | [4181](bug-4181-backfill-outlives-its-slot.md) |
+
 ## Wrong first versions of the rules
 
 | Symptom | Cause |
@@ -51,6 +60,7 @@ A bug is assigned by the kind of violation and the run's faults. Only the seeds 
 | A loss at the start of a quarter of the general runs | The first message's predecessor is the generation's initial position, which is no message |
 | A loss after two crashes, with `commit_copies = 5` | The ring had three members |
 | An omission in the operations' seed 4000001298 | The only copies were on paused daemons whose stop had already removed them |
+| A false `expired` in the seed 1400 | One holder had evicted the message, and the other was unreachable. The replay waits only 1 s for it then, as designed |
 | No loss in any rolling restart | The lost messages were the oldest, and had expired by the last restart. Replays now start between the restarts |
 
 ## Limits

@@ -71,6 +71,12 @@ impl HistoryStore {
         self.memory_bytes + self.positions.as_ref().map_or(0, |positions| positions.memory_bytes)
     }
 
+    /// Prepares the store for another incarnation. That has none of the backfill's payloads, and another daemon can get
+    /// the backfill's slot.
+    pub fn cancel_backfill(self) -> Self {
+        Self { backfill: None, ..self }
+    }
+
     pub(super) fn get_free_bytes(&self) -> usize {
         self.limit_bytes.unwrap_or(0).saturating_sub(self.get_memory_bytes())
     }

@@ -258,7 +258,7 @@ impl Replica {
     pub fn take_history_store(&mut self, context: &Context) -> HistoryStore {
         let stage = std::mem::take(&mut self.stage);
         self.end_stage(context, stage);
-        std::mem::take(&mut self.history_store)
+        std::mem::take(&mut self.history_store).cancel_backfill()
     }
 
     /// Postpones the expiry of the payloads of this daemon's last term, because their handover continues.

@@ -7,7 +7,7 @@ use ordercast_wire::subscription::{HistoryGap, Start};
 
 use super::ledger::Stores;
 use super::{Finding, ViolationKind};
-use crate::{Cluster, ConnectionIndex};
+use crate::{Cluster, ConnectionIndex, Fault};
 
 /// A replay from the oldest position may omit what expires within this time, or within an eighth of `history_duration`.
 const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(2);
@@ -68,6 +68,9 @@ pub(super) fn check_gap(
     let is_old = last_position.map_or(cluster.now - requested_at >= duration, |position| stores.is_old(position + 1));
     let is_expired = is_old || missing_positions.first().is_some_and(|&position| stores.is_evicted(position));
     let is_lost = missing_positions.iter().any(|&position| stores.is_lost(position));
+    // One holder has evicted the next message, and the others have crashed or are unreachable.
+    let is_partly_evicted = stores.is_evicted(last_position.unwrap_or(0) + 1)
+        && (is_lost || cluster.has_fault_since(cluster.now, |fault| !matches!(fault, Fault::Stop(_))));
     match (reason, start) {
         (HistoryGap::OtherGeneration | HistoryGap::FuturePosition, _) => return None,
         (HistoryGap::Lost, _) if is_lost => return None,
@@ -75,10 +78,7 @@ pub(super) fn check_gap(
             let is_fast = subscriber.is_fast_reader && !subscriber.was_blocked;
             return check_expiry_time(cluster, stores, &context, (cursor.position, requested_at)).filter(|_| is_fast);
         }
-        // One holder's eviction and the crashes of the others make both reasons true.
-        (HistoryGap::Expired, _) if is_expired || is_lost && stores.is_evicted(last_position.unwrap_or(0) + 1) => {
-            return None;
-        }
+        (HistoryGap::Expired, _) if is_expired || is_partly_evicted => return None,
         _ => {}
     }
     let is_unexplained =

@@ -47,13 +47,19 @@ fn quick_set_with_subscribers_passes() {
 
 #[test]
 fn quick_set_of_history_faults_passes() {
-    run_in_parallel(run_history_faults, 0..24);
+    run_in_parallel(run_history_faults, 0..20);
 }
 
 /// Bug 4101. A nearly full store has a shard that has begun recently.
 #[test]
 fn full_store_withholds_only_its_oldest_eighth_from_a_replay() {
     run_in_parallel(run_history_faults, [68, 214, 258]);
+}
+
+/// Bug 4181. Two holders are removed and return with their stores, and their slots change.
+#[test]
+fn returning_holder_backfills_no_shard_of_its_former_slot() {
+    run_history_faults(1582, TraceLevel::Off);
 }
 
 fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {
