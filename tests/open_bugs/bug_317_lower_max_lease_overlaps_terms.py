@@ -5,18 +5,10 @@ The first leader's daemon is paused meanwhile. The control keeps `max_lease_ms`.
 
 import signal
 
-import ordercast
-from cluster import Cluster, delete_state_files, get_socket_path
+from cluster import Cluster, delete_state_files, elect_candidate
 from harness import run_script
 
 REBOOTED_INDEXES = [1, 2]
-
-
-def elect_candidate(index, lease_s):
-    connection = ordercast.ReconnectingConnection(get_socket_path(index))
-    connection.join_election("dispatch", lease=lease_s)
-    next(event for event in connection if isinstance(event, ordercast.Elected))
-    return connection
 
 
 def check_promise(executable, is_control):
