@@ -34,8 +34,8 @@ def check_promise(executable, is_control):
         clients[-1].write_requests(*frames)
         time.sleep(0.005)
     time.sleep(20)
-    memory_mib = cluster.read_memory_mib(leaf_index)
-    return memory_mib <= MAX_MEMORY_MIB, f"the leaf has {memory_mib:.0f} MiB, against a bound of {MAX_MEMORY_MIB} MiB"
+    memory_mib = cluster.read_peak_memory_mib(leaf_index)
+    return memory_mib <= MAX_MEMORY_MIB, f"the leaf had {memory_mib:.0f} MiB, against a bound of {MAX_MEMORY_MIB} MiB"
 
 
 run_script(check_promise)

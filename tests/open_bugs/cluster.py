@@ -155,9 +155,9 @@ class Cluster:
             lines.append(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} {condition} drop")
         run_command("nft", "--file", "-", input_text="\n".join([*lines, "}", "}\n"]))
 
-    def read_memory_mib(self, index):
+    def read_peak_memory_mib(self, index):
         lines = Path(f"/proc/{self.processes[index].pid}/status").read_text().splitlines()
-        return next(int(line.split()[1]) for line in lines if line.startswith("VmRSS")) / 1024
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
 
 
 def limit_uplinks(indexes, rate, queue):
