@@ -61,6 +61,7 @@ A bug is assigned by the kind of violation and the run's faults. Only the seeds 
 | A loss after two crashes, with `commit_copies = 5` | The ring had three members |
 | An omission in the operations' seed 4000001298 | The only copies were on paused daemons whose stop had already removed them |
 | A false `expired` in the seed 1400 | One holder had evicted the message, and the other was unreachable. The replay waits only 1 s for it then, as designed |
+| An omission of one message in the seed 1817 | The message after the replay's start was lost too, and with it the link that proves the range before it |
 | No loss in any rolling restart | The lost messages were the oldest, and had expired by the last restart. Replays now start between the restarts |
 
 ## Limits

@@ -322,6 +322,12 @@ impl Stores<'_> {
         self.record.ring_loss_position.is_some_and(|missing_position| missing_position <= position)
     }
 
+    /// Whether failures have destroyed the first message after `position`.
+    pub fn is_next_message_lost(&self, position: u64) -> bool {
+        let next_position = self.record.message_positions.range(position + 1..).next();
+        next_position.is_some_and(|next| self.missing_positions.contains(next) && self.is_lost(*next))
+    }
+
     pub fn list_missing_after(&self, position: u64) -> &[u64] {
         &self.missing_positions[self.missing_positions.partition_point(|&missing| missing <= position)..]
     }

@@ -100,6 +100,10 @@ pub(super) fn check_oldest_position(cluster: &Cluster, stores: &Stores, start_po
     if let Some(position) = last_missing.filter(|&position| !stores.has_loss_cause(position)) {
         return report_loss(stores, &context, position);
     }
+    // The history is then complete from no earlier position, and the replay reports a gap.
+    if stores.is_next_message_lost(start_position) {
+        return None;
+    }
     // A nearly full store may withhold its oldest eighth, which it counts in segments of unequal sizes.
     let full_stores = stores.contents.iter().filter(|&&(host, _)| {
         let used_bytes = cluster.get_node(host).map_or(0, |node| node.get_counters().history_bytes as usize);
