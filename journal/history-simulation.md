@@ -18,7 +18,7 @@ No run varied the history's limits or came near its rates, and no client answere
 
 ## Finds in 19671fec
 
-That build had only the scale factor and the accessors added, and its simulated daemon reported its receive memory, as the real one did. The counts are of the seeds 0 to 399.
+That build had only the scale factor and the accessors added, and its simulated daemon reported its receive memory, as the real one did. The counts are of the seeds 0 to 399, and precede the corrections of the rules for the seeds 4000001298, 1400 and 1817 below.
 A bug is assigned by the kind of violation and the run's faults. Only the seeds 27 and 658 were followed event by event.
 
 | Violation | Seeds of 400 | Bugs, with a seed |
