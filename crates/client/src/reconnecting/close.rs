@@ -65,7 +65,7 @@ impl ReconnectingConnection {
         // A later connection only has to send.
         (self.memberships, self.elections, self.read_ahead.is_discarding) =
             (Default::default(), Default::default(), true);
-        self.resumption = self.resumption.take().map(|_| Resumption::new());
+        self.resumption.iter_mut().for_each(Resumption::forget_targets);
         Ok(true)
     }
 }

@@ -54,6 +54,11 @@ impl Resumption {
         }
     }
 
+    /// Keeps only the request for the outcome, which the current connection must not repeat.
+    pub fn forget_targets(&mut self) {
+        *self = Self { has_requested_outcome: self.has_requested_outcome, ..Self::new() };
+    }
+
     /// Makes the first requests of `connection`. The past of an election has no use, so it is joined later.
     pub fn open_connection(
         &mut self,
