@@ -9,4 +9,4 @@ Treating a path that equals the default as the default was rejected: a program w
 
 **Test.** `test_client_finds_the_socket_directory_that_a_later_daemon_creates` gives each driver its own `/run`. It failed in all libraries except Python without the fix.
 
-**Remaining.** `listen --reconnect` and `send --reconnect` select the path once, as does a Rust program that passes `get_default_socket_path()`. A `tmpfiles.d` entry in the package would cover those.
+**Remaining.** A Rust program that passes `get_default_socket_path()` selects the path once. The commands did too, until [bug 4304](bug-4304-commands-select-default-socket-once.md).

@@ -1,24 +1,59 @@
 """The default socket path of a reconnecting connection."""
 
+import socket
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
+
+from support import TIMEOUT
 
 # The driver gets its own empty /run.
 MOUNT_SCRIPT = 'mount --types tmpfs tmpfs /run && exec "$@"'
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, "sh"]
 
 
-def test_client_finds_the_socket_directory_that_a_later_daemon_creates(start_cluster, connect_client, tmp_path):
-    """Bug 2714: it kept the path in the home directory, which it had selected at its creation."""
+def create_command_prefix(home_directory):
     if subprocess.run([*UNSHARE_COMMAND, "true"], check=False).returncode != 0:
         pytest.skip("it needs a mount namespace")
-    (socket_path,) = start_cluster().socket_paths
-    environment = ["env", "--unset=ORDERCAST_SOCKET", "--unset=XDG_RUNTIME_DIR", f"HOME={tmp_path}"]
-    client = connect_client(None, command="open", command_prefix=[*UNSHARE_COMMAND, *environment])
-    assert f"{tmp_path}/.ordercast.sock" in client.receive_type("connect_failed")["cause"]["message"]
-    directory = Path(f"/proc/{client.process.pid}/root/run/ordercast")
+    return [*UNSHARE_COMMAND, "env", "--unset=ORDERCAST_SOCKET", "--unset=XDG_RUNTIME_DIR", f"HOME={home_directory}"]
+
+
+def link_service_socket(process, socket_path):
+    directory = Path(f"/proc/{process.pid}/root/run/ordercast")
     directory.mkdir()
     (directory / "ordercast.sock").symlink_to(socket_path)
+
+
+def test_client_finds_the_socket_directory_that_a_later_daemon_creates(start_cluster, connect_client, tmp_path):
+    """Bug 2714: it kept the path in the home directory, which it had selected at its creation."""
+    (socket_path,) = start_cluster().socket_paths
+    client = connect_client(None, command="open", command_prefix=create_command_prefix(tmp_path))
+    assert f"{tmp_path}/.ordercast.sock" in client.receive_type("connect_failed")["cause"]["message"]
+    link_service_socket(client.process, socket_path)
     assert client.receive_type("connected")["member"]["name"].endswith("@d0")
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["ordercast listen --reconnect g", "ordercast send --reconnect g -m 0", "ordercast wait", "dispatch_table 1"],
+)
+def test_program_finds_the_socket_directory_that_a_later_daemon_creates(executables, command):
+    """Bug 4304."""
+    program, *arguments = command.split()
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/.ordercast.sock", family=socket.AF_UNIX) as home_listener,
+        socket.create_server(f"{directory}/service.sock", family=socket.AF_UNIX) as service_listener,
+        subprocess.Popen([*create_command_prefix(directory), executables[program], *arguments]) as process,
+    ):
+        try:
+            home_listener.settimeout(TIMEOUT)
+            with home_listener.accept()[0]:
+                link_service_socket(process, service_listener.getsockname())
+            home_listener.close()
+            service_listener.settimeout(TIMEOUT)
+            service_listener.accept()[0].close()
+        finally:
+            process.kill()

@@ -23,6 +23,20 @@ pub struct SocketArgs {
     pub socket: PathBuf,
 }
 
+/// Replaces `SocketArgs` in the commands that wait for a daemon, whose first start can change the default socket.
+#[derive(clap::Args)]
+pub struct OptionalSocketArgs {
+    /// The daemon's client socket. ORDERCAST_SOCKET sets the default
+    #[arg(long, value_name = "PATH")]
+    pub socket: Option<PathBuf>,
+}
+
+impl OptionalSocketArgs {
+    pub fn select_socket(&self) -> SocketArgs {
+        SocketArgs { socket: self.socket.clone().unwrap_or_else(ordercast::get_default_socket_path) }
+    }
+}
+
 /// Defines a method that makes one kind of query and returns the content of its reply.
 macro_rules! define_query {
     ($method:ident, $variant:ident, $reply:ty) => {
@@ -61,7 +75,7 @@ impl SocketArgs {
 #[derive(clap::Args)]
 pub struct ConnectArgs {
     #[command(flatten)]
-    daemon: SocketArgs,
+    daemon: OptionalSocketArgs,
     /// The client name that other members see [default: a unique name]
     #[arg(long)]
     name: Option<String>,
@@ -76,9 +90,10 @@ impl ConnectArgs {
         if let Some(name) = &self.name {
             options = options.name(name);
         }
-        match self.reconnect {
-            true => ReconnectingConnection::new(&self.daemon.socket, options.resume(true)).map(Client::Resuming),
-            false => options.connect(&self.daemon.socket).map(Client::Plain),
+        match (self.reconnect, &self.daemon.socket) {
+            (true, Some(socket)) => ReconnectingConnection::new(socket, options.resume(true)).map(Client::Resuming),
+            (true, None) => ReconnectingConnection::with_default_socket(options.resume(true)).map(Client::Resuming),
+            (false, _) => options.connect(self.daemon.select_socket().socket).map(Client::Plain),
         }
     }
 }

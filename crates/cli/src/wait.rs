@@ -9,7 +9,7 @@ use ordercast_daemon::admin::State;
 
 use crate::escape::join_names;
 use crate::output::VariantName;
-use crate::socket::SocketArgs;
+use crate::socket::OptionalSocketArgs;
 use crate::status::{describe_host_change, describe_joint_cold_start, describe_settings_change};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,7 +17,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct WaitArgs {
     #[command(flatten)]
-    daemon: SocketArgs,
+    daemon: OptionalSocketArgs,
     /// Also wait for at least this many active daemons. Non-voters count only once every listed host is active
     #[arg(long, value_name = "N", default_value_t = 1)]
     daemons: usize,
@@ -53,7 +53,7 @@ pub fn retry_until_timeout<T>(timeout: Duration, attempt: impl Fn() -> anyhow::R
 
 /// Returns the time until the daemon counts for quorum.
 fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
-    let report = args.daemon.query_status()?;
+    let report = args.daemon.select_socket().query_status()?;
     ensure!(!report.is_reloading, "the daemon is reloading its configuration");
     if let Some(error) = &report.reload_error {
         bail!("the daemon refused its last reload: {error}");
@@ -108,7 +108,8 @@ mod tests {
             stream.write_all(&Answer::Reply(json!({ "status": status }).to_string().as_bytes()).encode()).unwrap();
             stream
         });
-        check_readiness(&WaitArgs { daemon: SocketArgs { socket }, daemons: 1, timeout: Duration::ZERO })
+        let daemon = OptionalSocketArgs { socket: Some(socket) };
+        check_readiness(&WaitArgs { daemon, daemons: 1, timeout: Duration::ZERO })
     }
 
     #[test]

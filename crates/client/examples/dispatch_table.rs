@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use ordercast::{
     ConnectOptions, DEFAULT_LEASE, Error, Event, Member, Message, ReconnectingConnection, ReconnectingEvent, Result,
-    Service, get_default_socket_path,
+    Service,
 };
 
 const GROUP: &str = "dispatch/table";
@@ -277,8 +277,11 @@ impl Replica {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let replica_count = env::args().nth(1).ok_or("usage: dispatch_table REPLICA_COUNT [SOCKET_PATH]")?.parse()?;
-    let socket_path = env::args_os().nth(2).map_or_else(get_default_socket_path, Into::into);
-    let connection = ReconnectingConnection::new(socket_path, ConnectOptions::new().receive_limit_bytes(64 << 20))?;
+    let options = ConnectOptions::new().receive_limit_bytes(64 << 20);
+    let connection = match env::args_os().nth(2) {
+        Some(socket_path) => ReconnectingConnection::new(socket_path, options)?,
+        None => ReconnectingConnection::with_default_socket(options)?,
+    };
     let mut replica = Replica {
         connection,
         replica_count,
