@@ -87,6 +87,7 @@ export class Channel {
   #resumption: Resumption | undefined;
   /** Whether the owner has accepted the handshake. */
   #isOpen = false;
+  #openCount = 0;
   #requests = new Queue<Request>();
   #queuedBytes = 0;
   #partialRequest: Request | undefined;
@@ -134,6 +135,7 @@ export class Channel {
   openConnection(pendingFrames?: PendingFrames): void {
     this.#pendingFrames = pendingFrames;
     this.#isOpen = true;
+    this.#openCount++;
     this.isEndReported = false;
     this.hasUnsentChange = false;
   }
@@ -161,8 +163,10 @@ export class Channel {
 
   /** It must precede the rejection of a call. An exit before the handlers of that can run must still report a loss. */
   markEndReported(): void {
+    const openCount = this.#openCount;
     queueMicrotask(() => {
-      this.isEndReported = true;
+      // The rejection says nothing of a connection that has opened since.
+      if (this.#openCount === openCount) this.isEndReported = true;
     });
   }
 
