@@ -103,6 +103,9 @@ class Channel:
         # A partly written frame, and its unwritten bytes.
         self._partial_frame = b""
         self._unwritten = memoryview(b"")
+        # The result of each write of that frame, and the session's `sent_bytes` and `request_count` before it.
+        self._partial_write_sizes: list[int] = []
+        self._counts_before_partial_frame = (0, 0)
         self._on_partial_frame_written: Callable[[], None] | None = None
         self._written_frame_count = 0
         self._write_blocked_time: float | None = None
@@ -224,7 +227,7 @@ class Channel:
     def _write_request(self, frame: bytes, deadline: float, on_write: Callable[[], None] | None = None) -> Operation:
         """Calls `on_write` once the socket has taken the last byte, even if the operation is abandoned earlier.
 
-        No earlier call may be waiting to write.
+        No earlier call may be waiting to write. `on_write` must be idempotent.
         """
         session, calls, call = self._session, self._calls, self._calls.current
         if monotonic() - self._last_read_attempt_time > _SENDER_READ_INTERVAL:
@@ -480,21 +483,27 @@ class Channel:
     def _write_bytes(self, frame: bytes, unwritten: bytes | memoryview) -> bool:
         """Writes from `unwritten`, a suffix of `frame`. Returns whether the state changed."""
         try:
-            written_bytes = self._socket.send(unwritten, socket.MSG_NOSIGNAL)
+            if unwritten is frame:
+                written_bytes = self._socket.send(frame, socket.MSG_NOSIGNAL)
+            else:
+                # No signal handler can run between the write and the store of its result: it is one call of C code.
+                self._partial_write_sizes.extend(map(self._socket.send, (unwritten,), (socket.MSG_NOSIGNAL,)))
+                written_bytes = self._partial_write_sizes[-1]
             self._write_blocked_time = None
             if written_bytes < len(unwritten):
+                if unwritten is frame:
+                    self._partial_write_sizes = [written_bytes]
+                    self._counts_before_partial_frame = (self._session.sent_bytes, self._session.request_count)
                 self._partial_frame, self._unwritten = frame, memoryview(unwritten)[written_bytes:]
                 # A paused daemon's socket takes the first bytes too, so they count only while no heartbeat is read.
                 if self._session.is_receive_buffer_full():
                     self._last_progress_time = monotonic()
                 return True
-            self._session.handle_written_frame(frame)
-            self._written_frame_count += 1
-            if unwritten is not frame:
-                self._partial_frame, self._unwritten = b"", memoryview(b"")
-                on_write, self._on_partial_frame_written = self._on_partial_frame_written, None
-                if on_write is not None:
-                    on_write()
+            if unwritten is frame:
+                self._session.handle_written_frame(frame)
+                self._written_frame_count += 1
+            else:
+                self._complete_partial_frame()
         except BlockingIOError:
             return False
         except (BrokenPipeError, ConnectionResetError):
@@ -504,8 +513,22 @@ class Channel:
             raise
         return True
 
+    def _complete_partial_frame(self) -> None:
+        """Counts that frame after its last byte. After an exception, another call of this method continues."""
+        session, empty_view = self._session, memoryview(b"")
+        session.sent_bytes, session.request_count = self._counts_before_partial_frame
+        session.handle_written_frame(self._partial_frame)
+        if self._on_partial_frame_written is not None:
+            self._on_partial_frame_written()
+        # No signal handler can run between these two statements.
+        self._written_frame_count += 1
+        self._partial_frame, self._unwritten, self._on_partial_frame_written = b"", empty_view, None
+
     def _abort_connection(self, error: BaseException) -> None:
         """An exception between a system call and its bookkeeping would otherwise leave a gap in the stream."""
+        if self._unwritten and sum(self._partial_write_sizes) == len(self._partial_frame):
+            # The daemon will accept the frame, which can be the request of another call.
+            self._complete_partial_frame()
         self._end_connection(
             ClosedError(f"{type(error).__name__} interrupted a read or write, which closed the connection")
         )

@@ -24,12 +24,14 @@ class RejoiningChannel(Channel):
         is_request = frame[_codec.LENGTH_BYTES] != _codec.PREDECESSOR
         return (not is_request or self._session.get_refusal(frame) is None) and self._write_frame(frame)
 
-    def _locate_last_request(self) -> tuple[int, int]:
-        """Returns its index, and the total request cost after it, even if it is only partly written."""
-        session = self._session
-        if self._unwritten:
-            return session.request_count, session.sent_bytes + get_cost_bytes(self._partial_frame)
-        return session.request_count - 1, session.sent_bytes
+    def _try_resend(self, frame: bytes) -> bool:
+        end_bytes = self._session.sent_bytes + get_cost_bytes(frame)
+        self._sends.record_resend(self._session.request_count, end_bytes)
+        if not self.try_request(frame):
+            self._sends.cancel_resend()
+            return False
+        self._last_send_bytes = end_bytes
+        return True
 
     def write_pending_requests(self, is_before_request: bool = False) -> bytes | None:
         """Returns the first frame that is due but was refused."""
@@ -37,7 +39,9 @@ class RejoiningChannel(Channel):
         # After the end of this connection, the pending requests can belong to its successor.
         while not self._is_write_closed and (frame := self._get_due_frame(is_before_request)) is not None:
             recovery, call.recovery = call.recovery, call.recovery or self._abort_connection
-            if is_written := self.try_request(frame):
+            if frame[_codec.LENGTH_BYTES] == _codec.SEND:
+                is_written = not self._unwritten and self._try_resend(frame)
+            elif is_written := self.try_request(frame):
                 self._record_due_frame(frame)
             call.recovery = recovery
             if not is_written:
@@ -64,9 +68,6 @@ class RejoiningChannel(Channel):
             self._memberships.record_join(self._memberships.pending_joins.popleft())
         elif self._resumption.opening_frames:
             self._resumption.opening_frames.popleft()
-        elif frame[_codec.LENGTH_BYTES] == _codec.SEND:
-            request_index, self._last_send_bytes = self._locate_last_request()
-            self._sends.record_resend(request_index, self._last_send_bytes)
         else:
             self._resumption.changes.popleft()
 

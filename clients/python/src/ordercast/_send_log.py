@@ -29,7 +29,12 @@ class SendLog:
         return not self._submitted and not self.unsent_frames
 
     def record_send(self, frame: bytes, session: Session) -> int:
-        """Returns the id of the send that `session` has just completely written. Nothing may wait to be resent."""
+        """Returns the id of the send that `session` has just completely written. It is idempotent.
+
+        Nothing may wait to be resent.
+        """
+        if self._submitted and self._submitted[-1][1] == session.request_count - 1:
+            return self.next_send_id - 1
         if self._submitted and self._submitted[0][2] <= session.confirmed_bytes:
             self.discard_confirmed_sends(session)
         entry = (frame if self._keeps_frames else b"", session.request_count - 1, session.sent_bytes)
@@ -39,11 +44,18 @@ class SendLog:
         return self.next_send_id - 1
 
     def record_resend(self, request_index: int, end_bytes: int) -> None:
-        """The current connection has accepted the first of `unsent_frames`."""
+        """Precedes the write of the first of `unsent_frames`, so that the outcome decides after an exception in it."""
         entry = (self.unsent_frames[0], request_index, end_bytes)
         # No signal handler can run between these two statements.
         del self.unsent_frames[0]
         self._submitted.append(entry)
+
+    def cancel_resend(self) -> None:
+        """Reverts `record_resend`, because the socket has taken no byte."""
+        frame = self._submitted[-1][0]
+        # No signal handler can run between these two statements.
+        del self._submitted[-1]
+        self.unsent_frames.appendleft(frame)
 
     def discard_confirmed_sends(self, session: Session) -> None:
         submitted = self._submitted
