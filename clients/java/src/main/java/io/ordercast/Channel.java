@@ -152,15 +152,20 @@ final class Channel {
     }
     request.reportedDenialCount = session.reportedDenialCount;
     requests.add(request);
-    if (requests.size() == 1) {
-      if (transport.isSenderReadDue()) {
-        transport.readSocket();
+    try {
+      if (requests.size() == 1) {
+        if (transport.isSenderReadDue()) {
+          transport.readSocket();
+        }
+        submittingRequest = request;
+        advanceRequests();
+        submittingRequest = null;
       }
-      submittingRequest = request;
-      advanceRequests();
-      submittingRequest = null;
+      awaitRequest(request, deadline, timeout);
+    } catch (RuntimeException | Error error) {
+      withdrawRequest(request, error);
+      throw error;
     }
-    awaitRequest(request, deadline, timeout);
     if (request.error != null) {
       throw request.error.withCurrentStackTrace();
     }
@@ -500,6 +505,18 @@ final class Channel {
       refusedCount++;
       settleRequest(request, new RefusedException(refusal));
     }
+  }
+
+  /** The call of {@code request} has failed with {@code error}, so no other call may write it. */
+  private void withdrawRequest(Request request, Throwable error) {
+    submittingRequest = null;
+    removeRequest(request);
+    if (request == partialRequest) {
+      // The daemon discards an incomplete frame.
+      partialRequest = null;
+      transport.endConnection(new ClosedException(error));
+    }
+    advanceRequests();
   }
 
   private void removeRequest(Request request) {
