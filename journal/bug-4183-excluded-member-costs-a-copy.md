@@ -1,0 +1,7 @@
+# 4183: two crashes after an exclusion lose messages that need three (open)
+
+**Found by** the seed 4000002202, as `LossWithoutCause`: 1 of about 900 general seeds. With `commit_copies = 3`, one member of a ring of three is excluded. The other two restart within the next second. Replays then end with `lost`, for messages from just before and after the exclusion.
+
+**Cause.** Probable, from the seed's events only. The excluded member had not applied those messages, so only two stores had them, and the ring changed again before the copy to a new member. For the messages after the exclusion the ring had two members, which the rule should accept: it can have read the ring's length from the excluded member. No fix was tried.
+
+**Test.** `open_bugs::exclusion_of_a_member_costs_no_copy_of_the_history` is the expected failure. A campaign reports such a seed as failed.
