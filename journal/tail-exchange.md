@@ -30,8 +30,8 @@ So each non-voter gets up to 14 at its admission, or at the raise to version 9. 
 - **Seeds 144 and 321.** The majority returned between the timeouts of two survivors, which are up to 1 s apart. One ended with the known releases, and the other got the cut.
   A daemon now tells the others of its timeout, and they ignore a later commit. A commit takes over 1 s from the majority's return, so the news is normally first.
 - **The confirmation** first followed every change, even the founding's. That changed the course of every simulation, and `short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter` failed, so its outcome depends on the seed. Without an inactive daemon or a safe message, the item has no use.
-- **A late notice.** In one of about 55 rounds of `safe_after_ring_loss` on an overloaded machine, two clients that lacked two messages had no notice 2 s after the others, where the script ends. Its logs were not kept, and it did not recur.
-  The likely cause is a slow founding of the next generation. A daemon whose log has only released messages therefore no longer waits for the cut.
+- **A late notice.** In one of about 55 rounds of `safe_after_ring_loss` on an overloaded machine, two clients that lacked two messages had no notice 2 s after the others, where the script ends. Its logs were not kept.
+  A daemon whose log had only released messages then stopped waiting for the cut. That was undone: it ended a fetch after its first page (4341), and a subscriber needs the cut ([4340](bug-4340-replay-repeats-tail.md)).
 
 ## Evidence
 

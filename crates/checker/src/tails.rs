@@ -234,7 +234,9 @@ impl<'a> TailCheck<'a> {
                 let is_skipped = send.get_position().is_some_and(|position| Some(position) < last_position)
                     || tail_position.is_some_and(|position| Some(position) < last_tail_position);
                 let is_on_survivor = deliveries.survivor_keys.contains(&key);
-                let is_required = is_skipped || loss.is_some_and(|loss| loss.has_majority || is_on_survivor);
+                // Without a majority, a subscriber gets no tail: the rest of bug 109.
+                let needs_agreement = is_on_survivor && history.connections[self.recipient].subscriber.is_none();
+                let is_required = is_skipped || loss.is_some_and(|loss| loss.has_majority || needs_agreement);
                 if is_eligible && is_required && !own_keys.contains(&key) && !self.is_ignored(sender) {
                     missing.push((key, if tail_position.is_some() || is_on_survivor { "P7.3" } else { "P7.4" }));
                 }

@@ -1,9 +1,12 @@
 //! A daemon's part in the [tail](crate::format::tail) of a generation that it has left: its vote, its log, and the clients
 //! whose notices wait for the cut.
 //!
-//! A client waits only if the log has a safe message for it, and any unreleased one. Its notice follows the cut, or a timeout.
+//! A client waits only if the log has a safe message for it. Its notice follows the cut, or a timeout.
 //!
-//! Invariant: a client that gets the marker gets every message for it up to the cut, or else up to the last known release.
+//! Invariants:
+//! - A client that gets the marker gets every message for it up to the cut, or else up to the last known release.
+//! - A subscriber gets a tail only once some cut is known. Until then the generation can have continued, and the
+//!   subscriber's replay would repeat the tail.
 
 mod exchange;
 mod log;
@@ -20,7 +23,6 @@ use crate::format::datagram::Control;
 use crate::format::messages::tail_exchange::{LogReply, LogRequest};
 use crate::format::tail::{StreamEnd, TailCut, TailVote};
 use crate::format::timeouts::Timeouts;
-use crate::replica::item_recovery::get_recovery_delay;
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
 pub(crate) use exchange::LogExchange;
@@ -45,6 +47,8 @@ struct PendingClients {
     client_table: Option<ClientTable>,
     /// When the first cut arrived.
     cut_at: Option<Time>,
+    /// Whether a later generation has committed a cut, even one that this daemon ignores.
+    has_commit: bool,
 }
 
 struct EndedStream {
@@ -123,8 +127,13 @@ impl Tail {
         exchange: LogExchange,
         (clients, delivery): (BTreeSet<ClientKey>, Delivery),
     ) {
-        let pending =
-            (!clients.is_empty()).then_some(PendingClients { clients, delivery, client_table: None, cut_at: None });
+        let pending = (!clients.is_empty()).then_some(PendingClients {
+            clients,
+            delivery,
+            client_table: None,
+            cut_at: None,
+            has_commit: false,
+        });
         self.replace_vote(context.output, TailVote::StreamEnd(StreamEnd { has_recipients: pending.is_some(), ..end }));
         self.ended = Some(Box::new(EndedStream { exchange, ended_at: context.get_real_time(), pending }));
     }
@@ -144,6 +153,8 @@ impl Tail {
 
     /// Once one active survivor has timed out, the others agree with it only without the cut.
     pub fn handle_commit(&mut self, output: &mut dyn Output, cut: TailCut) {
+        let is_own_cut = self.get_ended_generation() == Some(cut.generation);
+        self.get_pending_mut().into_iter().for_each(|pending| pending.has_commit |= is_own_cut);
         let exchange = self.ended.as_mut().map(|ended| &mut ended.exchange);
         match exchange.filter(|exchange| exchange.generation == cut.generation && !exchange.log.has_timed_out()) {
             Some(exchange) => exchange.log.record_cut(cut.prefix),
@@ -190,7 +201,7 @@ impl Tail {
         available_at: Time,
     ) {
         // Other timers wake a daemon without a working ring.
-        if context.now - available_at < get_recovery_delay(context) || !delivery.has_seen_quorum || delivery.has_failed
+        if context.now - available_at < context.get_recovery_delay() || !delivery.has_seen_quorum || delivery.has_failed
         {
             self.current = None;
             return;
@@ -214,9 +225,7 @@ impl Tail {
         if !has_elapsed(context, 2 * timeout) {
             ended.exchange.poll_requests(context);
         }
-        if ended.pending.is_some() && ended.exchange.log.is_released() {
-            self.end_clients(context.output);
-        } else if ended.pending.is_some()
+        if ended.pending.is_some()
             && (ended.poll_cut(context)
                 || has_elapsed(context, if has_next_generation { 2 * timeout } else { timeout }))
         {
@@ -261,14 +270,17 @@ impl EndedStream {
         let progress_at = exchange.progress_at.max(*pending.cut_at.get_or_insert(context.now));
         exchange.log.find_deliverable_cut().is_some()
             || !exchange.is_enabled()
-            || context.check_deadline(progress_at + get_recovery_delay(context))
+            || context.check_deadline(progress_at + context.get_recovery_delay())
     }
 }
 
 impl PendingClients {
     fn deliver_messages(&mut self, output: &mut dyn Output, log: &TailLog) {
         let (Some(end), Some(client_table)) = (log.select_tail_end(), &mut self.client_table) else { return };
-        let messages = self.delivery.route_tail_messages(client_table, log.iterate_messages(end), &self.clients);
+        let has_cut = self.has_commit || log.summary.cut.is_some();
+        let is_recipient = |&client: &ClientKey| has_cut || !client_table.subscribers.is_subscriber(client);
+        let recipients = self.clients.iter().copied().filter(is_recipient).collect();
+        let messages = self.delivery.route_tail_messages(client_table, log.iterate_messages(end), &recipients);
         let mut marked_clients = BTreeSet::new();
         for message in messages.unwrap_or_default() {
             for client in message.recipients {

@@ -5,7 +5,6 @@
 //! next items. Committed items are final, so this needs no quorum. The replicas keep no state for it.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use ordercast_wire::frame::peek_frame;
 
@@ -24,12 +23,6 @@ const REPLICAS_PER_ROUND: usize = 16;
 const MAX_CHUNK_BYTES: usize = 8 << 10;
 /// The missing payloads that one request makes a replica fetch.
 const MAX_FETCH_COUNT: usize = 1024;
-
-/// Returns the silence of the ring after which a daemon asks other daemons for what it lacks.
-#[inline]
-pub(crate) fn get_recovery_delay(context: &Context) -> Duration {
-    context.get_duration(Timeouts::ITEM_RECOVERY_DELAY).min(context.config.settings.removal_timeout / 4)
-}
 
 fn iterate_missing_items(replicated: &ReplicatedState, cursor: ItemCursor) -> Option<impl Iterator<Item = Item<'_>>> {
     let sequencer = &replicated.sequencer;
@@ -122,7 +115,7 @@ impl ItemRecovery {
         (incarnation, member_epoch): (u64, Option<u32>),
     ) {
         // Other timers wake a daemon whose upstream is silent.
-        let is_due = context.now - heard_at >= get_recovery_delay(context)
+        let is_due = context.now - heard_at >= context.get_recovery_delay()
             && delivery.position == delivery.get_consumed_position();
         let Some(ring) = delivery.ring.as_ref().filter(|_| is_due) else { return };
         let mut destinations = Vec::new();

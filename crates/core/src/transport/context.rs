@@ -92,6 +92,12 @@ impl Context<'_> {
         self.config.settings.removal_timeout.max(self.get_duration(Timeouts::MIN_ABSENCE_LIMIT))
     }
 
+    /// Returns the silence of the ring after which a daemon asks other daemons for what it lacks.
+    #[inline]
+    pub fn get_recovery_delay(&self) -> Duration {
+        self.get_duration(Timeouts::ITEM_RECOVERY_DELAY).min(self.config.settings.removal_timeout / 4)
+    }
+
     pub fn get_max_retry_interval(&self) -> Duration {
         self.get_duration(Timeouts::MAX_RETRY_INTERVAL)
     }

@@ -66,6 +66,10 @@ impl Subscribers {
         !self.positions.is_empty()
     }
 
+    pub fn is_subscriber(&self, client: ClientKey) -> bool {
+        self.positions.contains_key(&client)
+    }
+
     pub fn is_replaying(&self, client: ClientKey) -> bool {
         self.replays.contains_key(&client)
     }

@@ -169,12 +169,6 @@ impl TailLog {
         }
     }
 
-    /// Whether every message of this log is known to be released, so that no cut can add or remove one.
-    pub(super) fn is_released(&self) -> bool {
-        let LogSummary { held, released, .. } = self.summary;
-        held.includes_prefix(released) && self.payloads.last_key_value().is_none_or(|(&id, _)| id <= released.id)
-    }
-
     /// Returns the prefix to deliver now. Without a cut, the generation can have continued, so only a release is final.
     pub(super) fn select_tail_end(&self) -> Option<SafePrefix> {
         let LogSummary { held, released, .. } = self.summary;

@@ -1,5 +1,7 @@
 //! The survivors of a lost ring exchange their releases and payloads. Bugs 109, 2500, 2503 and 2902.
 
+use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
+
 use super::*;
 
 impl Setup {
@@ -83,14 +85,39 @@ fn survivors_without_a_majority_deliver_the_releases_that_one_of_them_knows() {
     assert_eq!(count_messages_of_a_minority(Setup::new()), [1; 4]);
 }
 
-#[test]
-fn tail_of_released_messages_waits_for_no_cut() {
+/// The client of leaf 2 is a subscriber.
+fn start_with_subscriber() -> Setup {
     let mut setup = Setup::new();
+    let request = SubscriptionRequest::Subscribe { start: Start::Now, targets: vec![Target::Group("g1")] };
+    setup.simulation.cluster.request_subscription(setup.clients[2], &request);
+    setup.simulation.run_for(SECOND);
+    setup
+}
+
+/// Bug 4340. The subscriber's replay has that message, after the agreed ones that precede it.
+#[test]
+fn subscriber_gets_no_tail_of_a_generation_that_continues() {
+    let mut setup = start_with_subscriber();
+    setup.send_message_without_release(2..4);
+    setup.simulation.cluster.inject_fault(Fault::Partition(setup.leaves[1..4].to_vec()));
+    let clients = setup.clients.clone();
+    setup.simulation.wait_until("the notices", 9 * SECOND, |each| clients[1..4].iter().all(|&id| !each.is_open(id)));
+    assert_eq!(setup.simulation.finish_run().analysis.summary.tail_delivery_count, 1, "only leaf 3 has a tail");
+}
+
+#[test]
+fn subscriber_gets_a_tail_with_the_cut() {
+    let mut setup = start_with_subscriber();
     setup.send_message_without_release(2..6);
-    setup.crash_majority(4..6);
-    setup.simulation.run_for(4 * SECOND + 500 * MILLISECOND);
-    assert!(!setup.simulation.cluster.is_open(setup.clients[2]));
-    assert_eq!(setup.finish_run().0[..4], [1; 4]);
+    setup.crash_ring();
+    assert_eq!(setup.finish_run().0, [1; 6]);
+}
+
+/// The rest of bug 109. Its daemon has the same inputs as behind a partition.
+#[test]
+#[should_panic(expected = "the subscriber lacks the message")]
+fn subscriber_without_a_majority_gets_the_known_releases() {
+    assert_eq!(count_messages_of_a_minority(start_with_subscriber()), [1; 4], "the subscriber lacks the message");
 }
 
 /// The survivors are non-voters, which the generation has admitted at version 8.
