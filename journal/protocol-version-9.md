@@ -12,8 +12,8 @@ Several fixes of lost messages change what daemons send, and so belong to protoc
 | Start at 8, and rise once every listed host has been admitted with the new build | Rejected. Among 400 hosts one is usually down, and a timeout for it leaves the first seconds unprotected |
 | The founder selects the version, and the proposals stay at the lowest | Chosen. A daemon with a lower proposal could already join a raised generation, so the sequencer is unchanged |
 
-Each `Probe` and `Searching` has a suffix with the highest version that its sender allows, which is absent in version 8. The founder takes the lowest that it has heard, and none above that of its last generation. So the loss of the ring in the middle of an upgrade does not raise the version.
+Each `Probe` and `Searching` has a suffix with the highest version that its sender allows, which is absent in version 8. That is at most the version of the sender's last generation, which a state file keeps. The founder takes the lowest that it has heard, so no failure in the middle of an upgrade raises the version. The [first attempt](bug-4320-restart-raises-version.md) lacked that file.
 
 ## Cost
 
-After a cold start without the key, a host that starts later with an older build is refused as `unsupported_version`. Setting `protocol_version = 8` before the upgrade prevents that. An upgraded cluster has the fixes of version 9 only after the raise.
+After a cold start without the key and without any state file, a host that starts later with an older build is refused as `unsupported_version`. Setting `protocol_version = 8` before the upgrade prevents that. An upgraded cluster has the fixes of version 9 only after the raise.

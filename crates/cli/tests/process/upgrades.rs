@@ -6,7 +6,7 @@ use std::process::Command;
 use ordercast_daemon::admin::{Role, State};
 
 use crate::support::{
-    EXECUTABLE, Load, TestCluster, assert_contains, fetch_page, run_command, wait_for_value, wait_until,
+    EXECUTABLE, Load, TIMEOUT, TestCluster, assert_contains, fetch_page, run_command, wait_for_value, wait_until,
 };
 
 const DAEMON_COUNT: usize = 7;
@@ -146,4 +146,22 @@ fn rolling_upgrade_with_a_rollback_disconnects_only_the_clients_of_each_restarte
 
     let mut upgrade = Upgrade { cluster, load: Load::default(), restart_count };
     upgrade.assert_old_build_is_refused(upgrade.find_daemon(&all_indices, Role::Leaf), [old_version, next_version]);
+}
+
+/// Bugs 4320 and 4324. The files lack `protocol_version`, which a new cluster takes as the highest.
+#[test]
+fn restart_of_all_daemons_keeps_the_version() {
+    let mut cluster = TestCluster::start(3, &["protocol_version=8"]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| config.protocol_version = None);
+        cluster.run_command(index, &["wait"], b"");
+    }
+    for index in 0..3 {
+        cluster.send_signal(index, nix::sys::signal::Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_daemon(index).unwrap());
+    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
+    assert_eq!(cluster.query_metrics(0).protocol_version, 8);
+    assert_eq!(TestCluster::start(1, &[]).query_metrics(0).protocol_version, 9);
 }

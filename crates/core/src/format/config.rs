@@ -95,6 +95,9 @@ pub struct Tuning {
     /// A new generation starts above [`Settings::protocol_version`], up to this version, if every daemon that its founder
     /// has heard allows that.
     pub max_founding_version: u8,
+    /// That of the last generation in which this daemon has seen a quorum, or `u8::MAX`. It limits `max_founding_version`.
+    /// The node updates it. See [`Node::get_last_protocol_version`](crate::Node::get_last_protocol_version).
+    pub last_protocol_version: u8,
 }
 
 impl Tuning {
@@ -136,6 +139,7 @@ impl Default for Tuning {
             ended_process_id: None,
             supported_versions: SUPPORTED_VERSIONS,
             max_founding_version: 0,
+            last_protocol_version: u8::MAX,
         }
     }
 }

@@ -61,8 +61,6 @@ pub(crate) struct Lifecycle {
     /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
     replaced_generation: Option<(u64, Time)>,
     former_history: Option<FormerHistory>,
-    /// That of the last generation in which this process has seen a quorum, or `u8::MAX`.
-    last_protocol_version: u8,
 }
 
 impl Lifecycle {
@@ -85,7 +83,6 @@ impl Lifecycle {
             previous_generation_record: None,
             replaced_generation: None,
             former_history: None,
-            last_protocol_version: u8::MAX,
         }
     }
 
@@ -237,7 +234,6 @@ impl Lifecycle {
             }
             participant.poll_cpu_report(context, &mut self.cpu_meter);
             if participant.has_quorum() {
-                self.last_protocol_version = participant.delivery.settings.state.current.protocol_version;
                 self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
                 self.is_available =
                     context.now - participant.heard_at < context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
@@ -317,9 +313,7 @@ impl Lifecycle {
 
     /// Clients stay connected if the generation has seen none of their requests.
     pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
-        let mut discovery = Discovery::new(context.now, self.hosts.len());
-        discovery.limit_founding_version(self.last_protocol_version);
-        let searching = NodeState::Searching(Box::new(discovery));
+        let searching = NodeState::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
         let NodeState::Participating(mut participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
             let (generation, was_removed) = (participant.generation, participant.is_removed);

@@ -146,6 +146,12 @@ impl Node {
         });
     }
 
+    /// Returns the [`Tuning::last_protocol_version`](crate::Tuning::last_protocol_version) of this daemon's next process.
+    #[inline]
+    pub fn get_last_protocol_version(&self) -> u8 {
+        self.config.tuning.last_protocol_version
+    }
+
     /// Returns the [`Tuning::ended_process_id`](crate::Tuning::ended_process_id) of this daemon's next process.
     pub fn get_process_id(&self) -> u64 {
         self.lifecycle.admission.join_request.process_id
@@ -175,6 +181,9 @@ impl Node {
         self.set_time(now);
         let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
+        if self.lifecycle.is_available {
+            self.config.tuning.last_protocol_version = self.config.settings.protocol_version;
+        }
         self.deferral = InputDeferral {
             requests_until: deferral.requests_until + self.paused,
             datagrams_until: deferral.datagrams_until + self.paused,

@@ -26,7 +26,9 @@ pub(crate) enum FileEnd {
 impl FileEnd {
     pub(super) fn from_text(text: &str) -> anyhow::Result<Self> {
         const PROBE_KEY: &str = "end_of_file";
-        if text.trim_end().lines().next_back().is_some_and(|line| line.trim_start() == END_LINE) {
+        // Without its line break, the line can be the start of another comment.
+        if text.ends_with('\n') && text.trim_end().lines().next_back().is_some_and(|line| line.trim_start() == END_LINE)
+        {
             return Ok(Self::Complete);
         }
         let table: toml::Table = format!("{text}\n{PROBE_KEY} = true").parse()?;
@@ -55,6 +57,11 @@ impl ProtectedSettings {
             host_names: config.file.hosts.iter().map(|host| host.get_name().to_owned()).collect(),
             access: config.file.access.clone(),
         }
+    }
+
+    /// A reload neither checks nor applies `socket_mode`.
+    pub fn apply_reload(&self, next: &Config) -> Self {
+        Self { socket_mode: self.socket_mode, ..Self::from_config(next) }
     }
 
     /// Fails if `next` can be the start of a file that still has these settings.
@@ -109,6 +116,7 @@ mod tests {
     const TEXT_WITH_RULES: &str = r#"hosts = []
 socket_mode = "0600"
 
+# endpoints
 [[access]]
 join = ["depot/"]
 
@@ -157,6 +165,14 @@ max_client_count = 100
         assert!(check_change("hosts = []\nsocket_mode = '0600'", "hosts = []\n").is_err());
     }
 
+    /// Bug 4321.
+    #[test]
+    fn reload_of_a_truncated_file_keeps_the_socket_mode_protected() {
+        let settings = ProtectedSettings::from_config(&load_text("hosts = []\nsocket_mode = '0600'").unwrap());
+        let truncated_config = load_text("hosts = []\n").unwrap();
+        assert!(settings.apply_reload(&truncated_config).check_start(&truncated_config).is_err());
+    }
+
     #[test]
     fn no_accepted_prefix_lacks_two_hosts() {
         let host_counts =
@@ -166,7 +182,7 @@ max_client_count = 100
 
     #[test]
     fn end_line_confirms_a_shorter_file() {
-        for end in ["# end", "# end\n\n", "# end\r\n"] {
+        for end in ["# end\n", "# end\n\n", "# end\r\n"] {
             check_change(TEXT_WITH_RULES, &format!("hosts = []\n{end}")).unwrap();
             check_change(&format_host_tables(5), &(format_host_tables(2) + end)).unwrap();
         }

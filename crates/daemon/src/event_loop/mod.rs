@@ -20,13 +20,13 @@ mod restore;
 mod scheduling;
 mod stop_outcome;
 mod token_file;
+mod version_file;
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use accepted_file::AcceptedFile;
 use anyhow::Context;
 pub use control::Controller;
 use ordercast_core::status::{Role, State};
@@ -35,6 +35,7 @@ use ordercast_core::{InputDeferral, Node, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
+use self::accepted_file::AcceptedFile;
 use self::control::CallQueue;
 use self::crash_marker::CrashMarker;
 use self::generation_file::GenerationFile;
@@ -45,6 +46,7 @@ use self::output::NodeOutput;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use self::token_file::TokenFile;
+use self::version_file::VersionFile;
 use crate::admin::{VariantName, get_build_info};
 use crate::clients::{ClientServer, MAX_ITERATION_DELAY};
 use crate::clock::{draw_unique_value, read_clock};
@@ -86,6 +88,7 @@ pub struct EventLoop {
     generation_file: GenerationFile,
     _process_file: Option<ProcessFile>,
     token_file: TokenFile,
+    version_file: VersionFile,
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
@@ -151,6 +154,8 @@ impl EventLoop {
         let (generation_file, generation_record) = GenerationFile::open(config)?;
         node_config.tuning.inherited_presence = generation_record;
         let token_file = TokenFile::open(&config.socket_path);
+        let version_file = VersionFile::open(config);
+        node_config.tuning.last_protocol_version = version_file.version;
         let process_id = draw_unique_value();
         let process_file = ProcessFile::open(config, process_id);
         node_config.tuning.ended_process_id = process_file.as_ref().and_then(|file| file.ended_process_id);
@@ -171,6 +176,7 @@ impl EventLoop {
             generation_file,
             _process_file: process_file,
             token_file,
+            version_file,
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,
@@ -206,6 +212,7 @@ impl EventLoop {
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
             self.generation_file.store_generation_record(self.node.get_presence())?;
+            self.version_file.store_version(self.node.get_last_protocol_version());
         }
         self.clients.log_disconnects();
         self.token_file.restore_file();

@@ -10,7 +10,7 @@ use ordercast_core::status::{Role, State};
 use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport, get_build_info};
 use crate::clock::read_clock;
-use crate::config::{Config, MISSING_ACCESS_RULES, ProtectedSettings};
+use crate::config::{Config, MISSING_ACCESS_RULES};
 use crate::logging::set_log_level;
 use crate::reload_signal::ReloadSignal;
 
@@ -207,7 +207,7 @@ impl EventLoop {
         self.check_reload(&config.node)?;
         anyhow::ensure!(config.file.access.is_some() || !self.node.must_keep_access_rules(), MISSING_ACCESS_RULES);
         self.accepted_file.settings.check_reload(&config)?;
-        let protected_settings = ProtectedSettings::from_config(&config);
+        let protected_settings = self.accepted_file.settings.apply_reload(&config);
         self.generation_file.set_keys(&config.keys)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
         if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {

@@ -217,6 +217,28 @@ fn upgraded_cluster_keeps_its_version_after_the_loss_of_the_ring() {
     assert!(has_version(&simulation.cluster, &survivors, OLD_VERSION));
 }
 
+/// Bug 4324. The founder has restarted, and so only its voters know the version.
+#[test]
+fn founder_keeps_the_last_version_of_its_voters() {
+    let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+    let hosts = Vec::from_iter(0..HOST_COUNT);
+    hosts.iter().for_each(|&host| install_unpinned_build(&mut simulation.cluster, host, NEXT_BUILD_VERSIONS));
+    (4..HOST_COUNT).for_each(|host| simulation.cluster.get_config_mut(host).tuning.last_protocol_version = OLD_VERSION);
+    simulation.start_cluster(HOST_COUNT);
+    wait_for_version(&mut simulation, &hosts, OLD_VERSION);
+}
+
+/// Bug 4323. Neither version has a majority of the files.
+#[test]
+fn cold_start_in_the_middle_of_a_raise_founds_a_cluster() {
+    for raised_hosts in [0..4, 4..8] {
+        let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+        raised_hosts.for_each(|host| propose_next_version(&mut simulation.cluster, host));
+        simulation.start_cluster(8);
+        simulation.finish_run();
+    }
+}
+
 /// Injects a random fault on a few hosts, and returns it after a random time.
 fn inject_random_fault(simulation: &mut Simulation, rng: &mut fastrand::Rng) -> FaultId {
     let host_count = rng.choice([1, 1, 1, 2, 4]).unwrap();

@@ -10,7 +10,8 @@ use crate::{Settings, VersionRange};
 
 /// Returns why the joining daemon at `peer` is refused, and reports the field with both values.
 ///
-/// A generation is founded only by daemons with equal settings. Afterwards it admits those with other dynamic settings
+/// A generation is founded only by daemons with equal settings, except for a `protocol_version` that both support.
+/// Afterwards it admits those with other dynamic settings
 /// too, as far as that is safe, so that a daemon can restart during a change.
 pub(super) fn check_settings(
     context: &mut Context,
@@ -33,6 +34,10 @@ pub(super) fn check_settings(
     let mut peer_settings = peer_settings.clone();
     if conflict.is_none() && !must_be_equal {
         peer_settings.set_dynamic_settings(local_settings);
+    }
+    // Each supports the other's version, so either can found. Their files differ during a raise.
+    if context.config.tuning.supported_versions.contains(peer_settings.protocol_version) {
+        peer_settings.protocol_version = local_settings.protocol_version;
     }
     report_mismatch(context, peer, &peer_settings).then_some(RefusalReason::OtherSettings).or(conflict)
 }

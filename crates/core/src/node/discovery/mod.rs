@@ -88,7 +88,7 @@ pub(crate) struct Discovery {
     redirected_at: Option<Time>,
     /// The first of the referrals that have been recent ever since.
     first_redirected_at: Time,
-    /// The lowest of this daemon's last version, and of the `max_founding_version` of each searching daemon that it has heard.
+    /// The lowest `max_founding_version` of the searching daemons that this one has heard.
     max_founding_version: u8,
     sweep_index: usize,
     probe_at: Time,
@@ -97,6 +97,10 @@ pub(crate) struct Discovery {
 /// The interval of a daemon that votes for another.
 fn get_probe_interval(context: &Context) -> Duration {
     scale_request_interval(context, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
+}
+
+fn get_max_founding_version(context: &Context) -> u8 {
+    context.config.tuning.max_founding_version.min(context.config.tuning.last_protocol_version)
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {
@@ -128,7 +132,7 @@ pub(crate) fn send_probe_with_options(
     options: ProbeOptions,
 ) {
     let (settings, options) = (context.config.settings.clone(), Suffix(options));
-    let max_founding_version = Suffix(context.config.tuning.max_founding_version);
+    let max_founding_version = Suffix(get_max_founding_version(context));
     let probe = Control::Probe { join_request, settings, is_founding_vote, options, max_founding_version };
     context.broadcast_control(destinations, &probe);
 }
@@ -217,7 +221,7 @@ impl Discovery {
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
-        let max_founding_version = Suffix(context.config.tuning.max_founding_version);
+        let max_founding_version = Suffix(get_max_founding_version(context));
         let reply = Control::Searching { name, hosts_digest: hosts.digest, state, silent_hosts, max_founding_version };
         context.send_control(source, &reply);
     }
@@ -228,7 +232,7 @@ impl Discovery {
     }
 
     pub fn select_founding_version(&self, context: &Context) -> u8 {
-        let max_version = self.max_founding_version.min(context.config.tuning.max_founding_version);
+        let max_version = self.max_founding_version.min(get_max_founding_version(context));
         max_version.max(context.config.settings.protocol_version)
     }
 
