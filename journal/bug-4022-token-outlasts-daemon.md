@@ -1,11 +1,14 @@
-# 4022: a leader keeps its token after its daemon's exit, until it receives (open)
+# 4022: a leader kept its token after its daemon's exit, until it received
 
 **Found by** an independent test of the clients (a model), with real daemons.
 
-**Symptom.** A Python leader with a lease of 5 s still got its token from `get_fencing_token` 1 s after its daemon had crashed or stopped. The manual says that it loses the token at once. No second leader results, because a successor waits for the lease.
+**Symptom.** A Python leader with a lease of 5 s still got its token from `get_fencing_token` 1 s after its daemon had crashed or stopped. No second leader resulted, because a successor waits for the lease.
 
-**Cause.** The call tests only whether an earlier call has seen the connection's end. By reading, Go does the same, and so do Rust and C after a crash, or on the socket transport.
+**Cause.** The call tested only whether an earlier call had seen the connection's end. Java and TypeScript read in the background, but only up to half of the receive limit, and TypeScript only while its event loop runs.
 
-**Proposed fix,** not attempted. Poll the socket for a hang-up, at most once in 100 µs, as a request does.
+**Fix.** Before it returns a token, the call examines the socket, without depending on the unread events. Rust, C and Python poll for a hang-up. Go and TypeScript write zero bytes.
+The JDK skips such a write, so Java writes a FLUSH, only while its I/O thread does not read.
 
-**Test.** `tests/open_bugs/bug_4022_token_outlasts_daemon.py` is an expected failure.
+**Cost.** One system call for each returned token, except in Java. A check in every 100 µs, as for requests, would need mutable state behind Rust's `&self`.
+
+**Test.** `test_leader_has_no_token_after_the_exit_of_its_daemon` failed in every library without the fix.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
 BACKLOG_FEATURES = frozenset({"backlog_file", "spare_descriptor", "private_descriptor_table"})
-PYTHON_FEATURES = frozenset({"queued_flush", "getters_after_close"})
+PYTHON_FEATURES = frozenset({"queued_flush", "getters_after_close", "mutable_environment"})
 TRANSPORT_FEATURES = frozenset({"socket", "shared_memory", "read_ahead"})
 FEATURES = BACKLOG_FEATURES | PYTHON_FEATURES | TRANSPORT_FEATURES | {"cursors", "elections", "resumption"}
 

@@ -6,6 +6,7 @@ Usage: python_driver.py blocking|asyncio
 import asyncio
 import inspect
 import json
+import os
 import sys
 from enum import Enum
 from functools import partial
@@ -137,6 +138,8 @@ async def run_commands(connect: Any, reconnecting_class: Any) -> None:
                 result = connection.member
             elif command == "open":
                 connection, result = reconnecting_class(**arguments), None
+            elif command == "set_socket_variable":
+                os.environ["ORDERCAST_SOCKET"], result = arguments["socket_path"], None
             elif command in ("time_exchange", "send_messages", "receive_messages", "flush_behind_send"):
                 result = await globals()[command](connection, **arguments)
             elif command == "close":

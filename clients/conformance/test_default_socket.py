@@ -35,6 +35,21 @@ def test_client_finds_the_socket_directory_that_a_later_daemon_creates(start_clu
     assert client.receive_type("connected")["member"]["name"].endswith("@d0")
 
 
+@pytest.mark.requires("mutable_environment")
+@pytest.mark.parametrize("variable", ["ORDERCAST_SOCKET", "HOME"])
+def test_changed_variable_does_not_redirect_an_existing_connection(start_cluster, connect_client, variable):
+    """Bug 4280: each attempt read `ORDERCAST_SOCKET` again."""
+    cluster = start_cluster(3)
+    directory = Path(cluster.socket_paths[0]).parent
+    (directory / ".ordercast.sock").symlink_to(cluster.socket_paths[0])
+    assignments = [f"{variable}={cluster.socket_paths[0]}"] if variable == "ORDERCAST_SOCKET" else []
+    client = connect_client(None, command="open", command_prefix=[*create_command_prefix(directory), *assignments])
+    client.run_command("set_socket_variable", socket_path=cluster.socket_paths[1])
+    assert client.receive_type("connected")["member"]["name"].endswith("@d0")
+    cluster.restart_daemon(0)
+    assert client.receive_type("connected")["member"]["name"].endswith("@d0")
+
+
 @pytest.mark.parametrize(
     "command",
     ["ordercast listen --reconnect g", "ordercast send --reconnect g -m 0", "ordercast wait", "dispatch_table 1"],

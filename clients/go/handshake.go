@@ -18,9 +18,8 @@ func openChannel(ctx context.Context, o *options, notifier *notifier) (*channel,
 	ctx, cancel := context.WithTimeout(ctx, o.connectTimeout)
 	defer cancel()
 	socketPath := o.socketPath
-	if socketPath == "" {
-		// A daemon's first start can change the default.
-		socketPath = GetDefaultSocketPath()
+	if o.prefersServiceSocket && hasServiceDirectory() {
+		socketPath = serviceSocketPath
 	}
 	connection, err := dialSocket(ctx, socketPath)
 	if err != nil {

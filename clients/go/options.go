@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const serviceSocketPath = "/run/ordercast/ordercast.sock"
+
 // Option sets a parameter of a new connection.
 type Option func(*options) error
 
@@ -20,9 +22,12 @@ type options struct {
 	resumes             bool
 	connectTimeout      time.Duration
 	capabilities        uint32
+	// prefersServiceSocket is whether socketPath applies only until a daemon's first start creates the service's directory.
+	prefersServiceSocket bool
 }
 
-// WithSocketPath sets the daemon's socket. The default is [GetDefaultSocketPath] at each attempt to connect.
+// WithSocketPath sets the daemon's socket. The default is [GetDefaultSocketPath]. A connection reads the environment
+// once, and looks for /run/ordercast at each attempt to connect.
 func WithSocketPath(socketPath string) Option {
 	return func(o *options) error {
 		if socketPath == "" {
@@ -102,12 +107,11 @@ func WithConnectTimeout(timeout time.Duration) Option {
 // that applies of $ORDERCAST_SOCKET, /run/ordercast/ordercast.sock if that directory exists,
 // $XDG_RUNTIME_DIR/ordercast.sock and $HOME/.ordercast.sock.
 func GetDefaultSocketPath() string {
-	const servicePath = "/run/ordercast/ordercast.sock"
 	if path := os.Getenv("ORDERCAST_SOCKET"); path != "" {
 		return path
 	}
-	if _, err := os.Stat(filepath.Dir(servicePath)); err == nil {
-		return servicePath
+	if hasServiceDirectory() {
+		return serviceSocketPath
 	}
 	if directory := os.Getenv("XDG_RUNTIME_DIR"); directory != "" {
 		return filepath.Join(directory, "ordercast.sock")
@@ -115,7 +119,12 @@ func GetDefaultSocketPath() string {
 	if directory := os.Getenv("HOME"); directory != "" {
 		return filepath.Join(directory, ".ordercast.sock")
 	}
-	return servicePath
+	return serviceSocketPath
+}
+
+func hasServiceDirectory() bool {
+	_, err := os.Stat(filepath.Dir(serviceSocketPath))
+	return err == nil
 }
 
 func applyOptions(list []Option) (options, error) {
@@ -129,6 +138,9 @@ func applyOptions(list []Option) (options, error) {
 		if err := option(&result); err != nil {
 			return options{}, err
 		}
+	}
+	if result.socketPath == "" {
+		result.socketPath, result.prefersServiceSocket = GetDefaultSocketPath(), os.Getenv("ORDERCAST_SOCKET") == ""
 	}
 	return result, nil
 }

@@ -119,10 +119,14 @@ func (c *ReconnectingConnection) LeaveElection(ctx context.Context, name string)
 func (c *ReconnectingConnection) GetFencingToken(name string) (token uint64, isLeader bool) {
 	c.monitor.mutex.Lock()
 	defer c.monitor.mutex.Unlock()
-	if channel := c.channel.Load(); channel == nil || channel.ending != nil || channel.deferredNotice != nil {
+	channel := c.channel.Load()
+	if channel == nil || channel.ending != nil || channel.deferredNotice != nil {
 		return 0, false
 	}
-	return c.elections.getToken(name + electionSuffix)
+	if token, isLeader = c.elections.getToken(name + electionSuffix); !isLeader || channel.socket.isWriteClosed() {
+		return 0, false
+	}
+	return token, true
 }
 
 func (c *ReconnectingConnection) sendMessage(

@@ -72,6 +72,12 @@ func (s *socket) writeBytes(bytes []byte) (int, error) {
 	return byteCount, err
 }
 
+// isWriteClosed reports whether the daemon has exited or has stopped reading, even if unread bytes precede that.
+func (s *socket) isWriteClosed() bool {
+	_, err := s.writeBytes(nil)
+	return err == syscall.EPIPE
+}
+
 // readResult describes one read. file is the descriptor that has accompanied the bytes, or nil.
 type readResult struct {
 	byteCount       int

@@ -340,6 +340,9 @@ static ordercast_status run_command(json_object *command, json_object **result) 
         status = ordercast_get_members(connection, group, &list);
         *result = list == NULL || list->member_count == 0 ? NULL : format_members(list);
         ordercast_free_members(list);
+    } else if (strcmp(verb, "set_socket_variable") == 0) {
+        REQUIRE(setenv("ORDERCAST_SOCKET", get_text(command, "socket_path"), 1) == 0);
+        status = ORDERCAST_OK;
     } else if (strcmp(verb, "join_election") == 0) {
         status = ordercast_join_election(connection, name, (uint32_t)get_milliseconds(command, "lease"), -1);
     } else if (strcmp(verb, "leave_election") == 0) {

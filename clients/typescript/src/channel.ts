@@ -131,6 +131,10 @@ export class Channel {
     this.#transport.startConnection();
   }
 
+  hasHangup(): boolean {
+    return this.#transport.hasHangup();
+  }
+
   /** Allows requests to be written, after the handshake. */
   openConnection(pendingFrames?: PendingFrames): void {
     this.#pendingFrames = pendingFrames;

@@ -1,6 +1,6 @@
 import type { Service } from "./events.js";
 import { encodeHello } from "./frames.js";
-import { getDefaultSocketPath, validateSocketPath } from "./socket.js";
+import { createSocketSelector } from "./socket.js";
 import type { ConnectTarget } from "./transport.js";
 import { validateWaitOptions, type WaitOptions } from "./waits.js";
 
@@ -8,7 +8,7 @@ const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 
 /** The settings of a connection. */
 export interface ConnectOptions {
-  /** The daemon's socket, by default `getDefaultSocketPath()` at each attempt to connect. */
+  /** The daemon's socket, by default `getDefaultSocketPath()`. Each attempt to connect looks for `/run/ordercast`. */
   socketPath?: string | undefined;
   /** 1 to 64 bytes without `@`, unique among the daemon's open connections. By default it is generated. */
   name?: string | undefined;
@@ -36,7 +36,7 @@ export interface SendOptions extends WaitOptions {
 export function createConnectTarget(options: ReconnectOptions, isReconnecting: boolean): ConnectTarget {
   const { socketPath, timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS } = options;
   if (options.resume && !isReconnecting) throw new RangeError("resume is true, which needs a ReconnectingConnection");
-  validateSocketPath(socketPath ?? getDefaultSocketPath());
+  const selectSocketPath = createSocketSelector(socketPath);
   validateWaitOptions({ timeoutMs });
-  return { socketPath, hello: encodeHello(options, isReconnecting), timeoutMs };
+  return { selectSocketPath, hello: encodeHello(options, isReconnecting), timeoutMs };
 }

@@ -81,7 +81,8 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
 
   getFencingToken(name: string): bigint | undefined {
     const isOpen = this.member !== undefined && this.#channel.session.endError === undefined;
-    return isOpen ? this.elections.getToken(name) : undefined;
+    const token = isOpen ? this.elections.getToken(name) : undefined;
+    return token === undefined || this.#channel.hasHangup() ? undefined : token;
   }
 
   getLastCursor(): Cursor | undefined {

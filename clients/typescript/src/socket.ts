@@ -14,17 +14,30 @@ const MAX_PATH_BYTES = 107;
 // All sockets share it, because the handler consumes each input before the next read.
 const readBuffer = Buffer.allocUnsafeSlow(1 << 16);
 
+function hasServiceDirectory(): boolean {
+  return statSync(dirname(SYSTEM_SOCKET_PATH), { throwIfNoEntry: false })?.isDirectory() ?? false;
+}
+
 /** Returns the socket path of a daemon whose configuration has no `socket_path`. */
 export function getDefaultSocketPath(): string {
   const { ORDERCAST_SOCKET, XDG_RUNTIME_DIR, HOME } = process.env;
   if (ORDERCAST_SOCKET) return ORDERCAST_SOCKET;
-  if (statSync(dirname(SYSTEM_SOCKET_PATH), { throwIfNoEntry: false })?.isDirectory()) return SYSTEM_SOCKET_PATH;
+  if (hasServiceDirectory()) return SYSTEM_SOCKET_PATH;
   if (XDG_RUNTIME_DIR) return join(XDG_RUNTIME_DIR, "ordercast.sock");
   return HOME ? join(HOME, ".ordercast.sock") : SYSTEM_SOCKET_PATH;
 }
 
+/** Reads the environment once. The result looks for the directory that a service's first start creates. */
+export function createSocketSelector(socketPath: string | undefined): () => string {
+  const { ORDERCAST_SOCKET } = process.env;
+  const initialPath = socketPath ?? getDefaultSocketPath();
+  const prefersServiceSocket = socketPath === undefined && !ORDERCAST_SOCKET;
+  validateSocketPath(initialPath);
+  return () => (prefersServiceSocket && hasServiceDirectory() ? SYSTEM_SOCKET_PATH : initialPath);
+}
+
 /** Node would truncate a longer path, and would open a TCP connection for an empty one. */
-export function validateSocketPath(path: string): void {
+function validateSocketPath(path: string): void {
   const byteCount = Buffer.byteLength(path);
   if (byteCount < 1 || byteCount > MAX_PATH_BYTES) {
     throw new RangeError(`socketPath ${JSON.stringify(path)} has ${byteCount} bytes, expected 1 to ${MAX_PATH_BYTES}`);

@@ -7,7 +7,7 @@
 
 import { ConnectError, DaemonLostError, DaemonSilentError, TimeoutError } from "./errors.js";
 import { Session } from "./session.js";
-import { getDefaultSocketPath, NonBlockingSocket } from "./socket.js";
+import { NonBlockingSocket } from "./socket.js";
 import { MAX_TIMER_MS } from "./waits.js";
 
 const CONNECT_RETRY_INTERVAL_MS = 10;
@@ -20,8 +20,8 @@ const IMMEDIATE_RETRY_DURATION_MS = 0.5;
 const MAX_WRITE_RETRY_DELAY_MS = 10;
 
 export interface ConnectTarget {
-  /** Undefined selects the default at each attempt, because a daemon's first start can change that. */
-  readonly socketPath: string | undefined;
+  /** Called at each attempt, because a daemon's first start can change the default. */
+  readonly selectSocketPath: () => string;
   readonly hello: Buffer;
   readonly timeoutMs: number;
 }
@@ -69,9 +69,14 @@ export class Transport {
     return performance.now() - this.#lastReadAttemptTime > SENDER_READ_INTERVAL_MS;
   }
 
+  /** Returns whether the daemon has exited or has stopped reading, even if unread bytes precede that. */
+  hasHangup(): boolean {
+    return this.#socket?.writeBytes(Buffer.alloc(0), 0) === "closed";
+  }
+
   startConnection(): void {
-    const { socketPath = getDefaultSocketPath(), timeoutMs } = this.target;
-    this.#socketPath = socketPath;
+    const { selectSocketPath, timeoutMs } = this.target;
+    this.#socketPath = selectSocketPath();
     this.#socket = this.#openSocket();
     if (timeoutMs !== Infinity) this.#timeoutTimer = setTimeout(() => this.#expireHandshake(), timeoutMs);
   }

@@ -105,6 +105,9 @@ async function runCommand(command: Command): Promise<unknown> {
     case "open":
       connection = new ordercast.ReconnectingConnection(options);
       return null;
+    case "set_socket_variable":
+      Object.assign(process.env, { ORDERCAST_SOCKET: command.socket_path });
+      return null;
     case "send":
       return connection.send(command.groups, Buffer.from(command.payload, "hex"), {
         service: command.service,

@@ -340,9 +340,14 @@ impl Channel {
     pub fn check_socket(&mut self) {
         if let Carrier::Socket(socket) = &mut self.carrier {
             socket.read_heartbeats(&self.stream);
-        } else if poll_socket(&self.stream, PollFlags::RDHUP, Duration::ZERO) {
+        } else if self.has_hangup() {
             self.end_connection(Ending::Lost);
         }
+    }
+
+    /// Whether the daemon has closed the socket, even if unread bytes precede that.
+    pub fn has_hangup(&self) -> bool {
+        poll_socket(&self.stream, PollFlags::RDHUP, Duration::ZERO)
     }
 
     pub fn is_shared_memory(&self) -> bool {

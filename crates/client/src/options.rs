@@ -9,6 +9,8 @@ use ordercast_wire::handshake::capability;
 use crate::fork::ProcessSocket;
 use crate::{Connection, Result, Transport, example, handshake};
 
+const SERVICE_SOCKET_PATH: &str = "/run/ordercast/ordercast.sock";
+
 /// Returns the socket that a daemon and its clients use unless they are given one. It is the first that applies of
 /// `$ORDERCAST_SOCKET`, `/run/ordercast/ordercast.sock` if that directory exists, `$XDG_RUNTIME_DIR/ordercast.sock`
 /// and `$HOME/.ordercast.sock`. None is in a directory where another user could create it.
@@ -17,15 +19,39 @@ use crate::{Connection, Result, Transport, example, handshake};
 println!("the default socket is {}", get_default_socket_path().display());
 "#)]
 pub fn get_default_socket_path() -> PathBuf {
-    let get_path = |variable| env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from);
-    let service_directory = Path::new("/run/ordercast");
-    let service_path = service_directory.join("ordercast.sock");
-    // The directory, unlike the socket, also exists while the service restarts.
-    get_path("ORDERCAST_SOCKET")
-        .or_else(|| service_directory.exists().then(|| service_path.clone()))
-        .or_else(|| Some(get_path("XDG_RUNTIME_DIR")?.join("ordercast.sock")))
-        .or_else(|| Some(get_path("HOME")?.join(".ordercast.sock")))
-        .unwrap_or(service_path)
+    SocketSelector::new(None).select_path()
+}
+
+/// Reads the environment once, and looks at each use for the directory that a service's first start creates.
+#[derive(Debug)]
+pub(crate) struct SocketSelector {
+    path: PathBuf,
+    prefers_service_socket: bool,
+}
+
+impl SocketSelector {
+    pub fn new(socket_path: Option<PathBuf>) -> Self {
+        let get_path = |variable| env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from);
+        let explicit_path = socket_path.or_else(|| get_path("ORDERCAST_SOCKET"));
+        Self {
+            prefers_service_socket: explicit_path.is_none(),
+            path: explicit_path
+                .or_else(find_service_socket)
+                .or_else(|| Some(get_path("XDG_RUNTIME_DIR")?.join("ordercast.sock")))
+                .or_else(|| Some(get_path("HOME")?.join(".ordercast.sock")))
+                .unwrap_or_else(|| SERVICE_SOCKET_PATH.into()),
+        }
+    }
+
+    pub fn select_path(&self) -> PathBuf {
+        self.prefers_service_socket.then(find_service_socket).flatten().unwrap_or_else(|| self.path.clone())
+    }
+}
+
+/// The directory, unlike the socket, also exists while the service restarts.
+fn find_service_socket() -> Option<PathBuf> {
+    let path = Path::new(SERVICE_SOCKET_PATH);
+    path.parent()?.exists().then(|| path.into())
 }
 
 /// Builds a [`Connection`] with other than the default parameters.

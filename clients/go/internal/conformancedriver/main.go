@@ -160,6 +160,8 @@ func (d *driver) runCommand(c *command) (result any, err error) {
 		d.reconnecting, err = ordercast.NewReconnectingConnection(c.listOptions()...)
 		d.connection = d.reconnecting
 		return nil, err
+	case "set_socket_variable":
+		return nil, os.Setenv("ORDERCAST_SOCKET", *c.SocketPath)
 	case "send":
 		return d.sendMessage(ctx, c)
 	case "join":

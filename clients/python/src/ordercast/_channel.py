@@ -6,6 +6,7 @@ differ only in how they wait. Operations can interleave at each `Wait`, and can 
 
 import math
 import os
+import select
 import socket
 import struct
 from collections.abc import Callable, Generator, Iterable
@@ -68,15 +69,30 @@ class Wait(NamedTuple):
 Operation: TypeAlias = Generator[Wait, None, None]
 
 
+def _has_service_directory() -> bool:
+    return os.path.isdir(os.path.dirname(_SYSTEM_SOCKET_PATH))
+
+
 def get_default_socket_path() -> str:
     """Returns the socket path of a daemon whose configuration has no `socket_path`."""
     if path := os.environ.get("ORDERCAST_SOCKET"):
         return path
-    if not os.path.isdir(os.path.dirname(_SYSTEM_SOCKET_PATH)):
+    if not _has_service_directory():
         for variable, file_name in (("XDG_RUNTIME_DIR", "ordercast.sock"), ("HOME", ".ordercast.sock")):
             if directory := os.environ.get(variable):
                 return os.path.join(directory, file_name)
     return _SYSTEM_SOCKET_PATH
+
+
+class DefaultSocketPath:
+    """Reads the environment once, and looks at each use for the directory that a service's first start creates."""
+
+    def __init__(self) -> None:
+        self._initial_path = get_default_socket_path()
+        self._prefers_service_socket = not os.environ.get("ORDERCAST_SOCKET")
+
+    def __fspath__(self) -> str:
+        return _SYSTEM_SOCKET_PATH if self._prefers_service_socket and _has_service_directory() else self._initial_path
 
 
 def get_deadline(timeout: float | None) -> float:
@@ -134,6 +150,12 @@ class Channel:
         A subscription after it continues this connection's messages with no gap and no overlap.
         """
         return self._session.get_last_cursor()
+
+    def _has_hangup(self) -> bool:
+        """Whether the daemon has closed the socket, even if unread bytes precede that. The socket must be open."""
+        poller = select.poll()
+        poller.register(self._socket, select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def _wake_waiters(self) -> None:
         """Resumes every waiting operation, because the state has changed or the socket is about to close."""

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from . import _codec
 from ._calls import Calls
-from ._channel import Operation, Payload, SocketPath, Wait
+from ._channel import DefaultSocketPath, Operation, Payload, SocketPath, Wait
 from ._election import GROUP_SUFFIX
 from ._events import Cursor, Member, Prefix, ReconnectingEvent, Service, Target
 from ._mixins import AsyncMixin, BlockingMixin
@@ -35,6 +35,7 @@ class _ReconnectingBase:
         With `resume`, it receives the messages that it has missed, and sends its unordered ones again. `send`, `flush`
         and `close` then also connect, so a program need not receive.
         """
+        socket_path = DefaultSocketPath() if socket_path is None else socket_path
         self._reconnector = (Resumer if resume else Reconnector)(
             self._create_scheduler(), socket_path, name, receive_own_messages, receive_limit_bytes, timeout
         )
@@ -54,7 +55,11 @@ class _ReconnectingBase:
 
     def get_fencing_token(self, name: str) -> int | None:
         """Returns the fencing token if this connection leads the election `name` now, even before `Deposed` is read."""
-        return self._read_state(self._reconnector.get_fencing_token, name)
+        return self._read_state(self._get_current_token, name)
+
+    def _get_current_token(self, name: str) -> int | None:
+        token = self._reconnector.get_fencing_token(name)
+        return None if token is None or self._reconnector.channel._has_hangup() else token
 
     def _create_scheduler(self) -> Calls:
         raise NotImplementedError

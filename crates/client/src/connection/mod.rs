@@ -215,6 +215,10 @@ assert!(connection.try_receive_ref()?.is_none());
         self.require_owner().is_ok() && self.channel.get_ending().is_none()
     }
 
+    pub(crate) fn has_hangup(&self) -> bool {
+        self.channel.has_hangup()
+    }
+
     /// Waits for the frames that the daemon has announced to an empty socket, and returns whether some have arrived.
     /// Without this, an application that polls would receive only one socket buffer in each interval.
     pub(crate) fn wait_for_refill(&mut self) -> bool {

@@ -14,8 +14,9 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 
 use crate::fork::ProcessSocket;
 use crate::handshake::register_client;
+use crate::options::SocketSelector;
 use crate::poller::convert_duration;
-use crate::{ConnectOptions, Connection, Error, Result, get_default_socket_path};
+use crate::{ConnectOptions, Connection, Error, Result};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -29,8 +30,7 @@ struct Attempt {
 
 #[derive(Debug)]
 pub struct Connector {
-    /// `None` selects the default at each attempt.
-    socket_path: Option<PathBuf>,
+    socket_selector: SocketSelector,
     pub options: ConnectOptions,
     epoll: OwnedFd,
     /// Without a connection, it expires when the retry delay or the attempt ends.
@@ -53,7 +53,8 @@ impl Connector {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         epoll::add(&epoll, &timer, EventData::new_u64(0), EventFlags::IN)?;
         set_timer(&timer, Some(Duration::ZERO));
-        Ok(Self { socket_path, options, epoll, timer: Arc::new(timer), attempt: None, retry_delay: MIN_RETRY_DELAY })
+        let (socket_selector, timer) = (SocketSelector::new(socket_path), Arc::new(timer));
+        Ok(Self { socket_selector, options, epoll, timer, attempt: None, retry_delay: MIN_RETRY_DELAY })
     }
 
     /// Returns the result of an attempt that has ended. Only call it while there is no connection.
@@ -90,7 +91,7 @@ impl Connector {
     }
 
     fn start_attempt(&mut self) -> Result<()> {
-        let socket_path = self.socket_path.clone().unwrap_or_else(get_default_socket_path);
+        let socket_path = self.socket_selector.select_path();
         let (options, timer) = (self.options.clone(), self.timer.clone());
         let (socket, socket_copy) =
             ProcessSocket::create_with_copy().map_err(|cause| Error::Connect { path: socket_path.clone(), cause })?;

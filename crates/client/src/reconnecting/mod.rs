@@ -114,8 +114,8 @@ impl ReconnectingConnection {
         Self::create_connection(Some(socket_path.into()), options)
     }
 
-    /// Like [`ReconnectingConnection::new`], with [`get_default_socket_path`](crate::get_default_socket_path) at each
-    /// attempt. That path changes when a service's first start creates its directory.
+    /// Like [`ReconnectingConnection::new`], with [`get_default_socket_path`](crate::get_default_socket_path). It reads
+    /// the environment once, and looks at each attempt for the directory that a service's first start creates.
     pub fn with_default_socket(options: ConnectOptions) -> Result<Self> {
         Self::create_connection(None, options)
     }

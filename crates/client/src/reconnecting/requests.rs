@@ -190,8 +190,8 @@ while connection.get_fencing_token("dispatch").is_none() {
     /// Returns the fencing token if this connection leads the election `name` now. It reads the clock, so it is
     /// correct even if the `Deposed` event has not been received.
     pub fn get_fencing_token(&self, name: &str) -> Option<u64> {
-        self.connection.as_ref().filter(|connection| connection.is_open())?;
-        self.elections.get_token(&format!("{name}{GROUP_SUFFIX}"))
+        let connection = self.connection.as_ref().filter(|connection| connection.is_open())?;
+        self.elections.get_token(&format!("{name}{GROUP_SUFFIX}")).filter(|_| !connection.has_hangup())
     }
 
     /// With `resume`, it also resends.

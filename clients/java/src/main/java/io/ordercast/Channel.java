@@ -124,6 +124,18 @@ final class Channel {
     return transport.isWriteClosed();
   }
 
+  /**
+   * Returns whether the daemon has exited or has stopped reading. While the I/O thread does not
+   * read, only a write shows that, and the JDK skips an empty one.
+   */
+  boolean hasHangup() {
+    if (transport.isSenderReadDue()) {
+      transport.startFrame(Frames.encodeFlush(refusedCount));
+      pollSocket();
+    }
+    return transport.isWriteClosed();
+  }
+
   double getHandshakeDeadline() {
     return transport.handshakeDeadline;
   }

@@ -72,7 +72,8 @@ final class Reconnector {
 
   OptionalLong getFencingToken(String name) {
     boolean isOpen = member != null && !isClosed && channel.session.endError == null;
-    return isOpen ? elections.getToken(name) : OptionalLong.empty();
+    OptionalLong token = isOpen ? elections.getToken(name) : OptionalLong.empty();
+    return token.isEmpty() || channel.hasHangup() ? OptionalLong.empty() : token;
   }
 
   /** Submits a send and returns its id, or a flush if {@code frame} is null. */
