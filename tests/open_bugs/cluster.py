@@ -146,10 +146,10 @@ class Cluster:
             stop_event.set()
             thread.join()
 
-    def set_partition(self, indexes, condition=""):
-        """Drops the datagrams between `indexes` and the others that match `condition`, and no longer any other."""
+    def set_partition(self, indexes, condition="", other_indexes=()):
+        """Drops the datagrams that match `condition` between `indexes` and `other_indexes`, by default all others."""
         inside = ", ".join(get_address(index) for index in indexes)
-        outside = ", ".join(get_address(index) for index in self.indexes if index not in indexes)
+        outside = ", ".join(get_address(index) for index in other_indexes or self.indexes if index not in indexes)
         lines = ["flush ruleset", "table ip faults {", "chain input {", "type filter hook input priority 0;"]
         for sources, destinations in [(inside, outside), (outside, inside)]:
             lines.append(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} {condition} drop")
