@@ -112,10 +112,10 @@ fn join_of_a_subscriber_takes_effect_after_a_new_generation() {
     run_seeds([8_400_008_603]);
 }
 
-/// Bug 2470. Two daemons each have two long replays at different positions.
+/// This seed has shown bug 2473, which is open, with an earlier timing of replays.
 #[test]
-fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
-    run_seeds([7_300_005_270]);
+fn seed_with_a_slow_upstream_evicts_no_prefix_subscriber() {
+    run_seeds([7_300_007_446]);
 }
 
 /// Bug 2483. A ring member's link is slow, and its token is delayed for seconds.
