@@ -179,3 +179,38 @@ Four tests were new, and changed after their first commit.
 | `upstream_that_is_cut_off_during_a_reformation_suspends_no_leaf` | Outages of 135, 150 and 170 ms replaced those of 40, 60 and 100 | **Restored:** it has all eight, and passes |
 | `leaf_that_delays_safe_messages_keeps_its_upstream_when_followers_are_added` | 39 hosts instead of 24, paused followers instead of crashed ones, three choices of the late leaves, and a wait of up to 100 ms until every leaf reports an upstream | Stricter: it now requires that other leaves have moved. The case with a crash is gone |
 | Java's `ResumptionTest` | After a failed flush it requires a send to reach the daemon, and no longer only a member | Stricter |
+
+## Changes after 19671fec
+
+These were reviewed by a model that wrote none of the changes. It read the diff of all tests, the checker, the simulator's checks and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests or the new history rules.
+The authors' lists lacked several rows of the next table, among them the first, second and fifth.
+
+| Check at 19671fec | Change | Result |
+| --- | --- | --- |
+| The checker requires a cause for `history_unavailable` and for an unknown outcome, in runs with few failures | Disabled in every run with subscribers, in favor of the history rules. Those tolerate six known violations, of which two are gaps | **Restored,** except in the new history runs, which fill their stores. A low `retention_bytes` no longer excuses a gap |
+| A simulated subscriber accepts an unknown outcome only in another generation | Also after `history_ms` | **Restored.** The guarantee has no such limit, and no daemon forgets an outcome by its age |
+| A tail before `no_quorum` is complete, unless a daemon has restarted | Required only of the listed survivors of a ring loss, so of nobody in a general seed | **Partly restored:** also of a daemon that, like a majority, had no recent fault. The rest is required, because a minority or a suspended daemon now gets a short tail instead of none. The earlier rule rejects only the ring-loss seeds 454, 755 and 758 of the first 1,200, whose daemons were cut off or in a minority |
+| The survivors of a ring loss agree | Also without a majority, except for subscribers. A paused survivor may get a payload after its delivery elsewhere | Stricter. The exceptions apply only to new kinds of runs, and the first has an expected failure |
+| Each own view of a connection matches a request | One join of `$daemons` is accepted, if a stop ends the connection's replay with `slow_reader` | **Weaker,** and required by [that report](abandoned-replays.md). Members of `$daemons` see a join that no client has requested |
+| Only a slow reader gets `slow_reader` | Also a replaying connection, with the cause that the replaced notice needed. Any other notice during a replay is a violation | Stricter. The same disconnects are accepted |
+| A SUBSCRIBE gets an answer for each target | One for a repeated group | As strict: a missing answer still fails |
+| `handover_of_the_history_leaves_a_majority_time_to_restart`: the exits follow the notices within 4 s | The quorum ends within 11 s, and the exits follow within 3 s | **Weaker** by the 10 s that [the fix](bug-2204-history-delays-a-majoritys-restart.md) costs, and the stopping hosts' clients wait that long. It now also requires the exits within 4 s of the running client's last confirmed send |
+| `stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up`: 13 to 33 s | 23 to 43 s | Required by the same cost. The margins are the same, and no guarantee bounds this stop |
+| `oldest_position_of_an_idle_cluster_ends_as_lost_...`: `lost` within 30 s | No answer for 15 s, then `expired` within 3 s of a `history_ms` of 20 s | Required, because `lost` was false. **Weaker** in time: by default the answer takes 60 s |
+| `history_stays_within_its_limit_and_the_unused_retention` | A low `retention_bytes` must no longer shrink the history | Required by its own budget, and as strict for `history_bytes`. See below |
+| The expected failure of 2473 | Scripted, because its seed passed | As strict. The seed is **restored** as a passing test |
+| The expected failure of 2470 | Became a passing test, which then failed again | **Restored** as an expected failure |
+| The expected failures of 2482 and 2483 | Passing tests with the same seeds | Stricter. 2483 was never traced, so its seed shows no fix |
+| Every simulation runs at protocol version 8 | At 9, apart from a few directed tests | **Weaker for version 8,** at which every upgraded cluster starts. The ring-loss seeds 0 to 39 passed once at 8, with the earlier rule for tails |
+| `types.txt` only gains lines | `Probe` and `Searching` have a further suffix | As strict: the released datagrams are now fixtures too |
+| Two tests of `access_rules.rs` | They delete the record of the last accepted file | As strict: the refusal by the cluster is still tested, and a new test covers the record |
+| The configuration's tests, `upgrades.rs`, `bad_input.rs`, the alerts' time scale, the chart's check, the recipes and four mutations | Follow new fields, helpers or moved code | As strict. The chart's check expects no zone if the API server lacks that feature gate |
+
+Two independent memory checks exceed their bounds since the history has its own budget. Copies of them ran twice on a9cfb409, and the excess is the history alone.
+
+| Peak RSS in MiB | With `history_bytes = 0` | Earlier bound | With the default | Bound plus 512 |
+| --- | --- | --- | --- | --- |
+| Retention for a paused leaf | 284 and 309 | 364 | 390 and 433 | 876 |
+| 150 stalled readers | 476 and 479 | 672 | 953 and 956 | 1,184 |
+
+The check of bug 3208 gives the socket directory the image's mode but the owner root, so the daemon cannot start. With the image's owner, 65532:0, it passes and the foreign write is denied. With root and the earlier mode, it shows the bug.

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hashbrown::HashSet;
+
 use crate::history::{NEVER, SendEntry};
 use crate::log::hash_name;
 use crate::{FaultKind, Scenario};
@@ -88,6 +90,18 @@ impl<'a> FaultIndex<'a> {
     /// Lists the faults of one daemon whose impact overlaps `period`.
     pub fn list_faults(&self, daemon_key: u64, period: Range<u64>) -> impl Iterator<Item = &FaultEntry> {
         self.entries.iter().filter(move |fault| has_overlap(&fault.impact, &period) && fault.has_daemon(daemon_key))
+    }
+
+    /// Whether the daemon and a majority of the hosts had no fault in the two `removal_timeout`s before `time_ns`.
+    pub fn is_in_intact_majority(&self, daemon_key: u64, time_ns: u64) -> bool {
+        let period = time_ns.saturating_sub(self.scenario.removal_timeout_ns.saturating_mul(2))..time_ns;
+        // A scenario describes a stall of the ring as such a fault of all daemons.
+        let is_stall = |fault: &FaultEntry| {
+            fault.kind == FaultKind::Degraded && fault.daemon_keys.len() == self.scenario.daemon_count
+        };
+        let faults = self.entries.iter().filter(|fault| has_overlap(&fault.impact, &period) && !is_stall(fault));
+        let failed_keys = HashSet::<_>::from_iter(faults.flat_map(|fault| &fault.daemon_keys));
+        !failed_keys.contains(&daemon_key) && 2 * failed_keys.len() < self.scenario.daemon_count
     }
 
     /// Whether too many daemons failed during `period`, or so recently that a new generation can start in it.

@@ -6,7 +6,7 @@ use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::lease::GROUP_SUFFIX;
 
-use crate::faults::FaultIndex;
+use crate::faults::{FaultEntry, FaultIndex};
 use crate::history::{History, NEVER, SendEntry};
 use crate::log::TailDelivery;
 use crate::violation::Findings;
@@ -212,11 +212,22 @@ impl<'a> TailCheck<'a> {
         }
     }
 
-    /// A tail skips no safe message. That of a [`RingLoss`]'s survivor also lacks none at its end. Any other can end with
-    /// the last release that its side of a partition knows.
+    /// Whether the daemon must have the agreed tail, although no [`RingLoss`] lists it. A minority's tail ends with the last
+    /// release that it knows, and so can a suspended daemon's. After a restart has deleted votes, any can be suspended.
+    fn requires_agreed_tail(&self, faults: &FaultIndex) -> bool {
+        let info = &self.history.infos[self.recipient];
+        let is_restart =
+            |fault: &FaultEntry| fault.loses_state() && (info.open_ns..info.end_ns).contains(&fault.end_ns);
+        info.end == End::Notice(NoticeReason::NoQuorum)
+            && !faults.entries.iter().any(is_restart)
+            && faults.is_in_intact_majority(self.history.connections[self.recipient].daemon_key, info.end_ns)
+    }
+
+    /// A tail skips no safe message. That of a [`RingLoss`]'s survivor or of an intact majority also lacks none at its end.
     fn check_completeness(&mut self, faults: &FaultIndex, deliveries: &SafeDeliveries) {
         let history = self.history;
         let loss = find_ring_loss(history, faults, self.recipient);
+        let is_complete = loss.map_or_else(|| self.requires_agreed_tail(faults), |loss| loss.has_majority);
         let own_keys = HashSet::<_>::from_iter(self.iterate_tail_keys());
         let last_position =
             own_keys.iter().filter_map(|&(sender, index)| history.sends[sender][index].get_position()).max();
@@ -236,7 +247,7 @@ impl<'a> TailCheck<'a> {
                 let is_on_survivor = deliveries.survivor_keys.contains(&key);
                 // Without a majority, a subscriber gets no tail: the rest of bug 109.
                 let needs_agreement = is_on_survivor && history.connections[self.recipient].subscriber.is_none();
-                let is_required = is_skipped || loss.is_some_and(|loss| loss.has_majority || needs_agreement);
+                let is_required = is_skipped || is_complete || (loss.is_some() && needs_agreement);
                 if is_eligible && is_required && !own_keys.contains(&key) && !self.is_ignored(sender) {
                     missing.push((key, if tail_position.is_some() || is_on_survivor { "P7.3" } else { "P7.4" }));
                 }

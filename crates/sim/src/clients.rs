@@ -27,7 +27,6 @@ pub type ConnectionIndex = usize;
 pub(crate) struct Connection {
     pub host: HostIndex,
     pub is_open: bool,
-    pub ended_at: Time,
     pub direct_address: String,
     /// The cost and submission time of each request without a confirmation.
     pub unconfirmed: VecDeque<(usize, Time)>,
@@ -134,7 +133,6 @@ impl Clients {
         self.connections.push(Connection {
             host,
             is_open: true,
-            ended_at: Time::NEVER,
             direct_address: member.format_direct_address(),
             unconfirmed: VecDeque::new(),
             ordered: VecDeque::new(),
@@ -227,7 +225,7 @@ impl Clients {
         if end != End::Drained {
             trace!(self.trace_level, Events, now, "d{} c{index} ends: {end:?}", connection.host);
         }
-        (connection.is_open, connection.ended_at) = (false, now);
+        connection.is_open = false;
         self.keys[connection.host][connection.key] = None;
         self.overflowed.retain(|&other| other != index);
         self.recorder.record_end(connection.handle, now.0, end);

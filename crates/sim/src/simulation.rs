@@ -228,9 +228,9 @@ impl Simulation {
         let parameters = &self.cluster.parameters;
         // No workload fills the default limit within `removal_timeout`.
         let has_low_retention = parameters.tuning.retention_bytes < ordercast_core::Tuning::default().retention_bytes;
-        // The history rules know each message's copies. The checker can only count the failures of the whole run.
+        // Only a history run, which has a receive budget, fills the stores. The history has only `commit_copies` copies.
         let failures = self.cluster.faults.iter().filter(|record| !matches!(record.fault, Fault::Stop(_)));
-        let is_history_kept = !parameters.has_history_rules()
+        let is_history_kept = parameters.receive_budget_bytes.is_none()
             && failures.map(|record| record.hosts.len()).sum::<usize>() < parameters.settings.commit_copies;
         Scenario {
             // Any minority of leaves is tolerated. Too many failed ring members are exported as a fault of all hosts.

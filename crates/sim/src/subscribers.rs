@@ -263,10 +263,7 @@ impl Subscriber {
             }
             (Outcome::Unknown, previous) => {
                 let generation = clients.connections[index].generation;
-                let max_age = cluster.parameters.tuning.history_duration;
-                let is_explained = previous
-                    .is_some_and(|each| each.generation != generation || cluster.now - each.ended_at >= max_age);
-                assert!(is_explained, "c{index} got an unknown outcome");
+                assert!(previous.is_some_and(|each| each.generation != generation), "c{index} got an unknown outcome");
                 self.unsent_requests.clear();
             }
             (_, None) => {}

@@ -24,6 +24,8 @@ struct TailHistory {
     /// What connections 1 and 2 get between their prefixes and their notices.
     tails: [Vec<Item>; 2],
     has_majority: bool,
+    /// Whether the scenario names the survivors. That of a random run does not.
+    has_ring_loss: bool,
 }
 
 fn build_delivery(index: u64, message: &SentMessage) -> Item {
@@ -60,18 +62,19 @@ impl TailHistory {
             of_removed_sender,
             tails,
             has_majority: true,
+            has_ring_loss: true,
         }
     }
 
     fn list_predicates(self) -> Vec<&'static str> {
-        let Self { mut model, tails, has_majority, .. } = self;
+        let Self { mut model, tails, has_majority, has_ring_loss, .. } = self;
         model.scenario.tolerated_failure_count = 1;
         model.start_fault(FaultKind::Kill, &[0]);
-        model.scenario.ring_losses.push(RingLoss {
+        model.scenario.ring_losses.extend(has_ring_loss.then(|| RingLoss {
             time_ns: model.time_ns,
             survivor_names: [1, 2].map(format_daemon_name).into(),
             has_majority,
-        });
+        }));
         model.end_daemon_connections(&[0], End::ConnectionLost);
         model.time_ns += 11 * SECOND_NS;
         for (client, tail) in (1..).zip(tails) {
@@ -116,6 +119,19 @@ fn one_survivor_gets_only_its_notice() {
 #[test]
 fn only_the_crashed_daemon_has_delivered_a_safe_message() {
     assert_detected("P7.4", |history| history.tails = Default::default());
+}
+
+#[test]
+fn tail_of_an_unlisted_survivor_ends_early_only_after_its_own_fault() {
+    let list_predicates = |is_partitioned| {
+        let mut history = TailHistory { has_ring_loss: false, ..TailHistory::new() };
+        if is_partitioned {
+            history.model.start_fault(FaultKind::Partition, &[2]);
+        }
+        history.tails[1].truncate(2);
+        history.list_predicates()
+    };
+    assert_eq!([false, true].map(list_predicates), [vec!["P7.3"; 2], vec![]]);
 }
 
 #[test]

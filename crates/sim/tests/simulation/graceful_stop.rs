@@ -862,9 +862,21 @@ fn handover_of_the_history_leaves_a_majority_time_to_restart() {
     members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
     let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
     members.wait_for_notices(&hosts, 3 * SECOND);
-    let has_lost_quorum = |cluster: &ordercast_sim::Cluster| cluster.get_status(running_host).state == State::NoQuorum;
-    members.simulation.wait_until("the quorum has ended", 11 * SECOND, has_lost_quorum);
+    // The copy before the removals delays the exits, but the running client is still served.
+    let notice_time = members.simulation.cluster.get_time();
+    let mut confirmation_time = notice_time;
+    while members.simulation.cluster.get_status(running_host).state != State::NoQuorum {
+        let duration = members.simulation.cluster.get_time() - notice_time;
+        assert!(duration < 11 * SECOND, "the quorum has not ended {duration:?} after the notices");
+        if members.simulation.cluster.get_unconfirmed_count(members.clients[running_host]) == 0 {
+            confirmation_time = members.simulation.cluster.get_time();
+            members.send_messages(running_host, 1, 100);
+        }
+        members.simulation.run_for(10 * MILLISECOND);
+    }
     members.wait_for_exits(&hosts, 3 * SECOND);
+    let outage = members.simulation.cluster.get_time() - confirmation_time;
+    assert!(outage <= 4 * SECOND, "the daemons exited {outage:?} after the last confirmed send");
     members.simulation.cluster.heal_fault(stop);
     members.simulation.run_for(11 * SECOND);
     assert_eq!(members.finish_run(&[running_host]).0, [End::Drained]);
