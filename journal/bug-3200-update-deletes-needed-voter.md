@@ -9,7 +9,7 @@
 **Fix.** Two parts use that rule.
 
 - A voter is ready only while a majority would remain without any one host (`/healthz?spare_host`). The pods that were already replaced thus pause the update for a failure among the others. It is a query, so that an earlier image ignores it instead of answering 404.
-- If a voter is unready at `helm upgrade`, the chart adds one pod, the guard, which runs as a non-voter. It has the highest ordinal, so the first voter waits for its readiness. A renderer without `lookup` always adds it. The chart adds none if the last voter's container cannot start, so that an upgrade can repair it.
+- If a voter is unready at `helm upgrade`, the chart adds one pod, the guard, which runs as a non-voter. It has the highest ordinal, so the first voter waits for its readiness. A renderer without `lookup` always adds it. The chart adds none if the last voter's daemon has not become active, so that an upgrade can [repair it](bug-4322-guard-blocks-repair.md).
 
 | Rejected | Problem |
 | --- | --- |

@@ -138,6 +138,23 @@ class ChartCheck:
         wait_until("the scheduling of every voter", lambda: len(list_voter_nodes()) == VOTER_COUNT)
         assert len(set(list_voter_nodes())) == VOTER_COUNT, f"the voters are on {list_voter_nodes()}"
 
+    def check_guard_blocks_no_repair_of_the_last_voter(self) -> None:
+        """Bug 4322. Every voter of the release `spread` is unready, and no kubelet replaces the status of its pod."""
+        path = f"/api/v1/namespaces/kube-public/pods/spread-voter-{VOTER_COUNT - 1}/status"
+        for phase, state, is_started in [
+            ("Pending", None, False),
+            ("Running", "waiting", False),
+            ("Running", "terminated", False),
+            ("Running", "running", False),
+            ("Running", "running", True),
+        ]:
+            containers = [{"name": "daemon", "started": is_started, "state": {state: {}}}] if state else []
+            self.api.send_request("PATCH", path, {"status": {"phase": phase, "containerStatuses": containers}})
+            arguments = ["--namespace=kube-public", "--reuse-values", "--dry-run=server"]
+            result = self.api.run_helm("upgrade", "spread", CHART, *arguments)
+            line = f"replicas: {VOTER_COUNT + is_started}\n"
+            assert line in result.stdout, f"expected {line!r} for {phase=}, {state=}, {is_started=}: {result.stderr}"
+
     def check_cold_start(self) -> None:
         self.deploy_settings("protocol_version = 8")
         assert not self.nodes.find_pod(GUARD_NAME), "the installation has a guard"
@@ -230,6 +247,7 @@ class ChartCheck:
                 "the loss of the quorum", lambda: all(each["state"] != "active" for each in self.list_statuses())
             )
             assert all(pod.run_probe("readinessProbe") for pod in non_voters), "an update would replace all at once"
+            assert not self.find_voter(VOTER_COUNT - 1).run_probe("startupProbe"), "an inactive voter counts as started"
         self.wait_for_replacement([])
 
     def check_update_deletes_no_voter_that_the_quorum_needs(self) -> None:

@@ -44,7 +44,7 @@ class Pod:
         self.directory.mkdir()
         self.volumes = {volume["name"]: self.create_volume(volume) for volume in self.spec["volumes"]}
         (self.directory / "hosts").touch()
-        self.started_at = 0.0
+        self.started_at, self.is_started = 0.0, False
         self.process: subprocess.Popen[bytes] | None = None
         self.is_ready, self.is_deleted, self.is_crash_expected = False, threading.Event(), False
 
@@ -141,6 +141,8 @@ class Pod:
     def report_status(self, is_ready: bool) -> None:
         condition = {"type": "Ready", "status": str(is_ready), "lastTransitionTime": format_current_time()}
         status = {"phase": "Running", "podIP": self.ip, "podIPs": [{"ip": self.ip}], "conditions": [condition]}
+        container = {key: self.spec["containers"][0][key] for key in ["name", "image"]}
+        status["containerStatuses"] = [container | {"started": self.is_started, "state": {"running": {}}}]
         self.nodes.api.send_request("PATCH", f"{self.path}/status", {"status": status})
         self.is_ready = is_ready
 
@@ -160,6 +162,8 @@ class Pod:
             f"the startup probe of {self.name}",
             lambda: self.run_probe("startupProbe") or self.process.poll() or self.is_deleted.is_set(),
         )
+        self.is_started = not self.is_deleted.is_set()
+        self.report_status(False)
         while self.process.poll() is None and not self.is_deleted.wait(0.5):
             is_ready = self.name not in self.nodes.unready_names and self.run_probe("readinessProbe")
             if is_ready != self.is_ready:

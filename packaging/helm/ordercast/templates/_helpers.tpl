@@ -50,9 +50,10 @@ and then deletes no voter until the guard is ready.
     {{- end }}
     {{- $needsGuard = or $needsGuard (not $isReady) (dig "metadata" "deletionTimestamp" "" $pod) }}
   {{- end }}
-  {{- /* The last voter cannot start, as after a defective update. Its replacement is harmless, and can repair it. */}}
+  {{- /* The last voter has not become active, as after a defective update. Its replacement is harmless, and can repair it. */}}
+  {{- $needsGuard = and $needsGuard (ne (dig "status" "phase" "" $pod) "Pending") }}
   {{- range dig "status" "containerStatuses" list $pod }}
-    {{- $needsGuard = and $needsGuard (not (hasKey .state "waiting")) }}
+    {{- $needsGuard = and $needsGuard .started }}
   {{- end }}
 {{- end }}
 {{- if $needsGuard }}true{{ end }}
@@ -99,9 +100,12 @@ spec:
         - { name: metrics, containerPort: 9813 }
       {{- /* No probe ends a container for a missing quorum, which a restart cannot restore. */}}
       livenessProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6 }
+      {{- /*
+      A container counts as started once its daemon has been active, which `ordercast.needsGuard` reads.
+      A non-voter then stays ready, because an update replaces all unready pods of a DaemonSet at once.
+      */}}
+      startupProbe: { httpGet: { path: /healthz, port: metrics }, periodSeconds: 1, failureThreshold: 2147483647 }
       {{- if $isVoter }}
-      {{- /* A start can wait 75 s for DNS. */}}
-      startupProbe: { httpGet: { path: /metrics, port: metrics }, periodSeconds: 1, failureThreshold: 120 }
       {{- /* An update examines only the pods that it has replaced, so each must report the failures of the others. */}}
       readinessProbe:
         httpGet: { path: "/healthz?spare_host", port: metrics }
@@ -111,9 +115,6 @@ spec:
         {{- /* These versions ignore the minReadySeconds of a Parallel StatefulSet in an update. */}}
         initialDelaySeconds: {{ $values.voters.minReadySeconds }}
         {{- end }}
-      {{- else }}
-      {{- /* Once started, the pod stays ready, because an update replaces all unready pods of a DaemonSet at once. */}}
-      startupProbe: { httpGet: { path: /healthz, port: metrics }, periodSeconds: 1, failureThreshold: 2147483647 }
       {{- end }}
       resources: {{ toJson $componentValues.resources }}
       securityContext:
