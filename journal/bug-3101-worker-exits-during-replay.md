@@ -1,3 +1,3 @@
-# 3101: a worker fails with `ReceiveBufferFull` in a replay (open)
+# 3101: a worker fails with `ReceiveBufferFull` in a replay
 
-It has the cause, the finders and the expected failure of [bug 2600](bug-2600-waiting-call-fills-receive-buffer.md).
+It has the cause, the finders, the fix and the tests of [bug 2600](bug-2600-waiting-call-fills-receive-buffer.md).

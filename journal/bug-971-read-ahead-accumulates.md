@@ -33,3 +33,5 @@ In earlier runs beside other load, up to 4 failed with this fix, 3 before 3ef02b
 
 **Test.** `buffered_events_are_replaced_only_after_an_interval_and_by_their_own_size`, and `test_buffered_events_are_replaced_only_after_an_interval`. Each fails without the interval, and also with the threshold of 64 KiB that caused bug 973.
 `request_reads_past_one_socket_buffer_only_for_a_confirmation` fails without the second fix.
+
+**Final fix.** The [receive window](receive-window.md). The daemon applies its updates when it reads them, so they do not queue behind requests. The expected failure now passes.

@@ -328,7 +328,6 @@ def test_gap_ends_the_worker_but_not_the_server(cluster, start_sample, capfd):
     assert requester.output.read_text() == "42\n"
 
 
-@pytest.mark.xfail(reason="bugs 2600 and 3101: a program that sends during a long replay gets ReceiveBufferFullError")
 @pytest.mark.parametrize("sample", [WORKER, SERVER], ids=["worker", "server"])
 def test_each_message_of_three_receive_limits_gets_its_answer(cluster, start_sample, sample):
     process = start_sample(sample, "0", "1", cluster=cluster)

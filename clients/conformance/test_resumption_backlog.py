@@ -1,24 +1,28 @@
-"""The open bugs of a resuming client with many unread events, as expected failures."""
+"""A resuming client with many unread events."""
 
 import ordercast
 import pytest
 
-from support import TIMEOUT, ClientError
+from support import TIMEOUT
 from test_resumption import list_messages, open_resuming_client, receive_until, send_messages
 
 pytestmark = pytest.mark.requires("resumption")
 
 
-def test_worker_flushes_its_first_result_in_a_long_replay(start_cluster, connect_client, features, request):
-    """Bugs 2600, 2702, 3101 and 3102: a call that waits for a credit reads the replay into a full buffer."""
+@pytest.mark.parametrize(("job_bytes", "job_count", "limit_bytes"), [(20_000, 500, 64 << 10), (1 << 20, 24, 4 << 20)])
+def test_worker_flushes_each_result_in_a_long_replay(start_cluster, connect_client, job_bytes, job_count, limit_bytes):
+    """Bugs 2600, 2702, 3101 and 3102. The replay is about twice as large as what a library buffers."""
     (socket_path,) = start_cluster().socket_paths
-    send_messages(socket_path, [(["jobs"], bytes(20_000))] * 300)
-    worker = open_resuming_client(connect_client, socket_path, ["jobs"], "oldest", receive_limit_bytes=64 << 10)
-    worker.receive_type("message")
-    worker.send(["results"], b"")
-    reason = "bug 2600: the daemon sends events that the library has no space for"
-    request.applymarker(pytest.mark.xfail("socket" in features, raises=ClientError, strict=True, reason=reason))
-    worker.flush()
+    with ordercast.connect(socket_path) as sender:
+        for _ in range(job_count):
+            sender.send("jobs", bytes(job_bytes), timeout=TIMEOUT)
+    worker = open_resuming_client(connect_client, socket_path, ["jobs"], "oldest", receive_limit_bytes=limit_bytes)
+    for index in range(job_count):
+        assert len(worker.receive_type("message")["payload"]) == job_bytes
+        # A flush reads only up to its credit, so it takes several to fill the window.
+        for _ in range(50 if index == 0 else 1):
+            worker.send(["results"], b"")
+            worker.flush()
 
 
 @pytest.mark.requires("socket")
@@ -42,3 +46,25 @@ def test_ordered_leave_survives_a_crash_that_discards_its_view(cluster, connect_
     reason = "bug 3107: the next connection joins the group again"
     request.applymarker(pytest.mark.xfail(strict="read_ahead" not in features, reason=reason))
     assert [payload for payload in payloads if len(payload) < 100] == [b"end"]
+
+
+@pytest.mark.requires("socket")
+def test_worker_sends_across_a_crash_with_a_full_receive_window(cluster, connect_client):
+    """The send reads the rest of the ended connection, and awaits the outcome while the next replay arrives."""
+    with ordercast.connect(cluster.socket_paths[1]) as sender:
+        for index in range(200):
+            sender.send("jobs", bytes([index]) * 20_000, timeout=TIMEOUT)
+    options = {"receive_limit_bytes": 64 << 10}
+    worker = open_resuming_client(connect_client, cluster.socket_paths[0], ["jobs"], "oldest", **options)
+    assert worker.receive_type("message")["payload"][0] == 0
+    for _ in range(50):
+        worker.send(["results"], b"")
+        worker.flush()
+    cluster.restart_daemon(0)
+    worker.send(["results"], b"")
+    worker.flush()
+    indices = []
+    while len(indices) < 199:
+        if (event := worker.receive())["type"] == "message":
+            indices.append(event["payload"][0])
+    assert indices == list(range(1, 200))

@@ -18,6 +18,8 @@ const (
 	// replaces the taken ones this often.
 	progressReadInterval = time.Second
 	minProgressBytes     = 4 << 10
+	// The receive window moves whenever the consumed bytes have grown by this much.
+	windowUpdateBytes = 256 << 10
 )
 
 // channel has the operations of one connection. None waits, and each requires the monitor's mutex. If one cannot
@@ -39,6 +41,10 @@ type channel struct {
 	ending         error
 	// hasReportedEnd is whether a call has failed because of the ending.
 	hasReportedEnd bool
+
+	// The bytes that were read after WELCOME, and the consumed bytes in the last WINDOW.
+	streamBytes           uint64
+	reportedConsumedBytes uint64
 
 	readAt time.Time
 	// The size of the events that were received since the last read, and its value at the last look at the clock.
@@ -94,6 +100,7 @@ func (c *channel) pollEvent() (Event, error) {
 	}
 	first := c.takeEntry()
 	c.takenBytes += first.frameBytes
+	c.writeWindowIfDue()
 	if view, isView := first.event.(*View); isView && c.members != nil {
 		c.members.applyView(view, c.member.ConnectionID)
 	}
@@ -239,7 +246,7 @@ func (c *channel) pollConfirmation(awaitedBytes uint64) error {
 	}
 }
 
-// readAhead reads the newest credit, and queues the events before it, up to the receive limit.
+// readAhead reads the newest credit, and queues the events before it, until the queue is full.
 func (c *channel) readAhead() {
 	for readCount := 0; readCount < bufferReadCount && !c.isQueueFull(); readCount++ {
 		if !c.readInput(readBytes) {
@@ -252,11 +259,28 @@ func (c *channel) readAhead() {
 	}
 }
 
+// writeWindowIfDue writes a frame that the kernel does not split. At a full socket, it stays due.
+func (c *channel) writeWindowIfDue() {
+	consumedBytes := c.streamBytes - c.queuedBytes
+	if consumedBytes < c.reportedConsumedBytes+windowUpdateBytes || !c.hasWindow() {
+		return
+	}
+	if c.ending != nil || c.isFrameIncomplete {
+		return
+	}
+	_, err := c.socket.writeBytes(encodeFrame(windowFrame, binary.LittleEndian.AppendUint64(nil, consumedBytes)))
+	// The daemon applies no window to a closed input.
+	if err == nil || err == syscall.EPIPE {
+		c.reportedConsumedBytes = consumedBytes
+	}
+}
+
 // readInput reads once, and returns whether it has found bytes.
 func (c *channel) readInput(maxBytes uint64) bool {
 	if c.ending != nil {
 		return false
 	}
+	c.writeWindowIfDue()
 	if maxBytes > readBytes {
 		maxBytes = readBytes
 	}
@@ -274,6 +298,7 @@ func (c *channel) readInput(maxBytes uint64) bool {
 	switch {
 	case byteCount > 0:
 		c.recordProgress(c.readAt)
+		c.streamBytes += uint64(byteCount)
 		c.handleInput(c.input[:len(c.input)+byteCount])
 		// The socket has no edge for the bytes that another goroutine awaits, once this one has read them.
 		c.socket.notifier.notifyWaiters()

@@ -25,6 +25,7 @@ const (
 	subscribeFrame   = 0x07
 	unsubscribeFrame = 0x08
 	predecessorFrame = 0x09
+	windowFrame      = 0x0a
 
 	protocolVersion      = 1
 	socketTransport      = 0
@@ -44,9 +45,10 @@ const (
 	capabilitySubscriptions = 1 << 7
 	capabilityResending     = 1 << 8
 	capabilityLeaseDenials  = 1 << 9
+	capabilityReceiveWindow = 1 << 10
 
 	plainCapabilities = capabilityDenials | capabilitySingleProcess | capabilityBacklog | capabilityBacklogFile |
-		capabilityTail | capabilityGrant | capabilitySubscriptions
+		capabilityTail | capabilityGrant | capabilitySubscriptions | capabilityReceiveWindow
 )
 
 func appendHeader(output []byte, frameType byte, bodyBytes int) []byte {

@@ -31,6 +31,8 @@ func startMockDaemon(t *testing.T, sendWindowBytes uint64, silenceTimeout time.D
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
 	answer := welcome{Member{ConnectionID: 1, Name: "c@mock"}, 7, sendWindowBytes, 4096, silenceTimeout, ^uint32(0)}
+	// The mock applies no receive window.
+	answer.capabilities &^= capabilityReceiveWindow
 	daemon := &mockDaemon{t, ctx, filepath.Join(t.TempDir(), "s"), answer, make(chan *mockPeer, 16)}
 	listener, err := net.Listen("unix", daemon.socketPath)
 	requireError(t, err, nil)

@@ -262,7 +262,7 @@ func (c *ReconnectingConnection) pollConnector() (Event, error) {
 	}
 	if c.resumer != nil {
 		// It must hold the decoded events of an ended connection, and the rest in its socket.
-		c.resumer.readAhead.maxEventBytes = 2 * channel.receiveLimitBytes
+		c.resumer.readAhead.maxEventBytes = channel.getMaxReadAheadBytes()
 		c.resumer.openConnection(&c.memberships, &c.sends)
 	}
 	_ = c.submitPendingJoins(channel, false)

@@ -199,7 +199,7 @@ func (c *ReconnectingConnection) prepareRequest() (*channel, error) {
 		if err == errReconnecting || err == errAwaitingCursor {
 			if channel.readAhead(); err == errAwaitingCursor && channel.hasProgress {
 				continue
-			} else if channel.isQueueFull() {
+			} else if channel.isQueueFull() || !channel.hasProgress && channel.exceedsReceiveLimit() {
 				err = ErrReceiveBufferFull
 			}
 		}

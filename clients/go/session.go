@@ -250,7 +250,24 @@ func (s *session) discardEntries() {
 	s.isDiscarding = true
 }
 
-func (s *session) isQueueFull() bool { return s.queuedBytes > s.receiveLimitBytes }
+func (s *session) hasWindow() bool { return s.capabilities&capabilityReceiveWindow != 0 }
+
+// getMaxReadAheadBytes covers the queued events and the rest in the socket. The messages within a receive window
+// never reach it.
+func (s *session) getMaxReadAheadBytes() uint64 {
+	if s.hasWindow() {
+		return 2*s.receiveLimitBytes + 5<<20
+	}
+	return 2 * s.receiveLimitBytes
+}
+
+// exceedsReceiveLimit ends a wait for an event. Unlike a credit, that can be beyond the receive window.
+func (s *session) exceedsReceiveLimit() bool { return s.queuedBytes > s.receiveLimitBytes }
+
+// isQueueFull ends the reads, and thus a wait for a credit.
+func (s *session) isQueueFull() bool {
+	return s.exceedsReceiveLimit() && (!s.hasWindow() || s.queuedBytes > s.getMaxReadAheadBytes())
+}
 
 var (
 	errSendWindowFull   = &RefusedError{RefusalSendWindowFull}

@@ -139,7 +139,7 @@ def test_requests_match_protocol_example(daemon):
     with close_unconfirmed(daemon.connect_client()) as connection:
         connection.join("g")
         connection.send("g", b"hi")
-        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 fd000000")
+        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 fd040000")
         assert daemon.read_frame() + daemon.read_frame() == bytes.fromhex("02000000 04 67 07000000 03 00 01 01 67 6869")
         assert SENDER.direct_address == "@00000000000004d2@d0"
 

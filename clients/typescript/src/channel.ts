@@ -243,7 +243,7 @@ export class Channel {
       if (readCount++ >= MAX_POLL_READ_COUNT || !this.#transport.readSocket()) this.#refuseExpiredRequests(refusal);
       refusal = this.#writeFrames();
     }
-    while (refusal !== undefined && this.#isBlockedByEvents() && this.#partialRequest === undefined) {
+    while (refusal !== undefined && this.#isBlockedByEvents(refusal) && this.#partialRequest === undefined) {
       const request = this.#requests.first;
       if (request === undefined) break;
       this.#settleRequest(request, { error: new ReceiveBufferFullError() });
@@ -295,9 +295,14 @@ export class Channel {
     return [...this.#confirmations.keys(), ...this.#requests.toArray()];
   }
 
-  /** A resuming client makes space in the buffer of a connection that has ended. */
-  #isBlockedByEvents(): boolean {
-    return this.session.isReceiveBufferFull && !this.isReconnecting;
+  /**
+   * A resuming client makes space in the buffer of a connection that has ended. Unlike a credit or an outcome, the first
+   * cursor can be beyond the receive window, so that wait fails at the receive limit.
+   */
+  #isBlockedByEvents(refusal?: Refusal): boolean {
+    const { bufferedBytes, receiveLimitBytes, maxBufferedBytes, hasProgress } = this.session;
+    const awaitsEvent = refusal === "reconnecting" && !hasProgress;
+    return bufferedBytes >= (awaitsEvent ? receiveLimitBytes : maxBufferedBytes) && !this.isReconnecting;
   }
 
   /** Returns why the next request cannot be written, unless that is only a briefly full socket. */

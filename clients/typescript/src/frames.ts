@@ -18,6 +18,7 @@ export const FrameType = {
   subscribe: 0x07,
   unsubscribe: 0x08,
   predecessor: 0x09,
+  window: 0x0a,
   message: 0x10,
   view: 0x11,
   joinRefused: 0x12,
@@ -48,6 +49,7 @@ const CAPABILITIES = (1 << 0) | (1 << 2) | (1 << 5) | (1 << 6) | (1 << 7);
 // `claims` and `lease_denials`.
 const ELECTION_CAPABILITIES = (1 << 1) | (1 << 9);
 const RESENDING_CAPABILITY = 1 << 8;
+export const RECEIVE_WINDOW_CAPABILITY = 1 << 10;
 const DIRECT_ADDRESS_PREFIX = /^@[0-9a-f]{16}@/;
 const UNPAIRED_SURROGATE = /\p{Surrogate}/u;
 
@@ -63,7 +65,8 @@ export function getFrameType(frame: Buffer): number | undefined {
 /** Returns what `frame` takes of the send window. */
 export function getCostBytes(frame: Buffer): number {
   const type = getFrameType(frame);
-  const isRequest = type !== FrameType.hello && type !== FrameType.flush && type !== FrameType.predecessor;
+  const isRequest =
+    type !== FrameType.hello && type !== FrameType.flush && type !== FrameType.predecessor && type !== FrameType.window;
   return isRequest ? REQUEST_OVERHEAD_BYTES + frame.length - HEADER_BYTES : 0;
 }
 
@@ -110,7 +113,7 @@ export function encodeHello(fields: HelloFields, sendsClaims: boolean): Buffer {
   offset = frame.writeUInt8(nameBytes, offset);
   offset += frame.write(name ?? "", offset);
   const extraCapabilities = (sendsClaims ? ELECTION_CAPABILITIES : 0) | (fields.resume ? RESENDING_CAPABILITY : 0);
-  frame.writeUInt32LE(CAPABILITIES | extraCapabilities, offset);
+  frame.writeUInt32LE(CAPABILITIES | RECEIVE_WINDOW_CAPABILITY | extraCapabilities, offset);
   return frame;
 }
 
@@ -222,8 +225,16 @@ export function encodePredecessor(generation: bigint, connectionId: bigint): Buf
   return frame;
 }
 
-export function encodeFlush(refusedCount: number): Buffer {
-  const frame = allocateFrame(FrameType.flush, 8);
-  frame.writeBigUInt64LE(BigInt(refusedCount), HEADER_BYTES);
+function encodeCount(type: number, count: number): Buffer {
+  const frame = allocateFrame(type, 8);
+  frame.writeBigUInt64LE(BigInt(count), HEADER_BYTES);
   return frame;
+}
+
+export function encodeFlush(refusedCount: number): Buffer {
+  return encodeCount(FrameType.flush, refusedCount);
+}
+
+export function encodeWindow(consumedBytes: number): Buffer {
+  return encodeCount(FrameType.window, consumedBytes);
 }

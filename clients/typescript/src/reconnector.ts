@@ -272,8 +272,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   /** Returns whether the state has changed. */
   #readEventAhead({ connectionId }: Member): boolean {
     const { session } = this.#channel;
-    // The bound covers the buffered events of an ended connection, and the rest in its socket.
-    if (!this.#isClosed && this.#events.exceedsLimit(2 * session.receiveLimitBytes)) {
+    if (!this.#isClosed && this.#events.exceedsLimit(session.maxReadAheadBytes)) {
       throw new ReceiveBufferFullError("the events before the next connection");
     }
     const earlierCursor = this.#getStreamCursor();

@@ -9,12 +9,22 @@ import { markAsUntransferable } from "node:worker_threads";
 import { EventDecoder, FieldReader } from "./decoder.js";
 import { DisconnectedError, ProtocolError, RejectedError, SendDeniedError } from "./errors.js";
 import { type ConnectionEvent, Member, NOTICE_REASONS, REJECT_REASONS, type Refusal } from "./events.js";
-import { FrameType, getCostBytes, getFrameType, HEADER_BYTES, LENGTH_BYTES } from "./frames.js";
+import {
+  FrameType,
+  getCostBytes,
+  getFrameType,
+  HEADER_BYTES,
+  LENGTH_BYTES,
+  RECEIVE_WINDOW_CAPABILITY,
+} from "./frames.js";
 import { Queue } from "./queue.js";
 import { type Cursor, parseCursor } from "./subscriptions.js";
 
 const MAX_FRAME_LENGTH = 32_769;
 const MAX_EVENT_LENGTH = 1 << 30;
+const WINDOW_UPDATE_BYTES = 256 << 10;
+// The unreceived messages within a receive window never reach twice the receive limit plus this.
+const WINDOW_BUFFER_BYTES = 5 << 20;
 const EVENT_TYPES: ReadonlySet<number | undefined> = new Set([
   FrameType.message,
   FrameType.view,
@@ -42,6 +52,8 @@ export class Session {
   generation = 0n;
   silenceTimeoutMs = Infinity;
   receiveLimitBytes = Infinity;
+  /** The value of `bufferedBytes` at which the socket is no longer read. */
+  maxBufferedBytes = Infinity;
   /** What to throw after the last event. */
   endError: Error | undefined;
   /** The total cost of the accepted requests, and that of their confirmed prefix. */
@@ -64,6 +76,10 @@ export class Session {
   #deniedSendCount = 0;
   #takenDenialCount = 0;
   #sendWindowBytes = 0;
+  /** The size of the complete frames after WELCOME. */
+  #streamBytes = 0;
+  /** The consumed bytes at which the next WINDOW frame is due. */
+  #nextWindowBytes = Infinity;
   #isDaemonFull = false;
   #isDiscarding = false;
   #hasTailMarker = false;
@@ -79,7 +95,20 @@ export class Session {
   #batchOffset = 0;
 
   get isReceiveBufferFull(): boolean {
-    return this.bufferedBytes >= this.receiveLimitBytes;
+    return this.bufferedBytes >= this.maxBufferedBytes;
+  }
+
+  /** It covers the buffered events of an ended connection, and the rest in its socket. */
+  get maxReadAheadBytes(): number {
+    return Math.max(2 * this.receiveLimitBytes, this.maxBufferedBytes);
+  }
+
+  get consumedBytes(): number {
+    return this.#streamBytes - this.bufferedBytes;
+  }
+
+  get isWindowFrameDue(): boolean {
+    return this.consumedBytes >= this.#nextWindowBytes;
   }
 
   get ownDenialCount(): number {
@@ -91,6 +120,7 @@ export class Session {
     const costBytes = getCostBytes(frame);
     this.sentBytes += costBytes;
     if (costBytes > 0) this.requestCount++;
+    else if (getFrameType(frame) === FrameType.window) this.#nextWindowBytes = this.consumedBytes + WINDOW_UPDATE_BYTES;
   }
 
   /** Handles the next bytes of the stream, and keeps no reference to them. A final or invalid frame sets `endError`. */
@@ -175,6 +205,7 @@ export class Session {
         if (end > bytes.length) break;
         const type = bytes[offset + LENGTH_BYTES];
         this.hasProgress ||= type === FrameType.progress;
+        if (this.member !== undefined) this.#streamBytes += end - offset;
         const isEventExpected = this.member !== undefined && this.#fragmentedEvent === undefined;
         if (!isEventExpected || !EVENT_TYPES.has(type)) {
           this.#copyBatch(bytes, batchStart, offset);
@@ -236,8 +267,9 @@ export class Session {
     this.silenceTimeoutMs = reader.readU32();
     const name = reader.readName();
     if (reader.remainingBytes === 0) throw new RangeError("WELCOME has no generation, which needs daemon 0.3.0");
-    // The granted capabilities.
-    reader.readU32();
+    const hasWindow = (reader.readU32() & RECEIVE_WINDOW_CAPABILITY) !== 0;
+    this.maxBufferedBytes = hasWindow ? 2 * this.receiveLimitBytes + WINDOW_BUFFER_BYTES : this.receiveLimitBytes;
+    this.#nextWindowBytes = hasWindow ? WINDOW_UPDATE_BYTES : Infinity;
     this.generation = reader.readU64();
     this.#decoder = new EventDecoder(this.generation);
     this.member = new Member(connectionId, name, false);

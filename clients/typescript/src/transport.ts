@@ -6,6 +6,7 @@
  */
 
 import { ConnectError, DaemonLostError, DaemonSilentError, TimeoutError } from "./errors.js";
+import { encodeWindow } from "./frames.js";
 import { Session } from "./session.js";
 import { NonBlockingSocket } from "./socket.js";
 import { MAX_TIMER_MS } from "./waits.js";
@@ -110,11 +111,18 @@ export class Transport {
     return true;
   }
 
-  /** The event loop reads up to half of the receive limit. The other half lets a waiting call reach its credit. */
+  /**
+   * Moves the receive window if that is due. The event loop reads up to half of the receive limit, and the rest of the
+   * buffer lets a waiting call reach its credit.
+   */
   updateReading(isCreditAwaited = this.#isCreditAwaited): void {
     this.#isCreditAwaited = isCreditAwaited;
-    const { endError, bufferedBytes, receiveLimitBytes } = this.session;
-    if (endError === undefined) this.#socket?.setReading(bufferedBytes * (isCreditAwaited ? 1 : 2) < receiveLimitBytes);
+    const { session } = this;
+    if (session.endError !== undefined) return;
+    if (session.isWindowFrameDue && !this.isWriteClosed) this.startFrame(encodeWindow(session.consumedBytes));
+    this.#socket?.setReading(
+      isCreditAwaited ? !session.isReceiveBufferFull : 2 * session.bufferedBytes < session.receiveLimitBytes,
+    );
   }
 
   /** Closes the socket. `error` applies unless the session already has an end error. */

@@ -4,7 +4,7 @@ import { encodeChange, encodeHello, encodeSend } from "../src/frames.js";
 import { connect } from "../src/index.js";
 
 test("requests match the protocol's example", () => {
-  assert.equal(encodeHello({ name: "c1" }, false).toString("hex"), "120000000101000000000100000000026331e5000000");
+  assert.equal(encodeHello({ name: "c1" }, false).toString("hex"), "120000000101000000000100000000026331e5040000");
   assert.equal(encodeChange("join", "g").toString("hex"), "020000000467");
   assert.equal(encodeSend(["g"], "hi").toString("hex"), "0700000003000101676869");
 });

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ordercast_shm::queue::QueueError;
 use ordercast_shm::{ClientChannel, DESCRIPTOR_COUNT, Wakeup};
 use ordercast_wire::event::NoticeReason;
-use ordercast_wire::handshake::Welcome;
+use ordercast_wire::handshake::{Grant, Welcome, capability};
 use ordercast_wire::session::{Credit, EventRef, SendDenial};
 use rustix::event::PollFlags;
 
@@ -64,10 +64,14 @@ impl Channel {
         transport: Transport,
         descriptors: Vec<OwnedFd>,
         welcome: &Welcome,
+        grant: Grant,
     ) -> Result<Self> {
         stream.set_nonblocking(true)?;
         let carrier = match transport {
-            Transport::Socket => Carrier::Socket(Box::new(SocketChannel::new(welcome)?)),
+            Transport::Socket => {
+                let has_window = grant.capabilities & capability::RECEIVE_WINDOW != 0;
+                Carrier::Socket(Box::new(SocketChannel::new(welcome, has_window)?))
+            }
             Transport::SharedMemory => {
                 let descriptor_count = descriptors.len();
                 let descriptors = descriptors.try_into().map_err(|_received_descriptors| {
@@ -348,6 +352,14 @@ impl Channel {
     /// Whether the daemon has closed the socket, even if unread bytes precede that.
     pub fn has_hangup(&self) -> bool {
         poll_socket(&self.stream, PollFlags::RDHUP, Duration::ZERO)
+    }
+
+    /// Returns the size of the unreceived events at which a socket is no longer read, or 0 for shared memory.
+    pub fn get_max_buffered_bytes(&self) -> usize {
+        match &self.carrier {
+            Carrier::SharedMemory(_) => 0,
+            Carrier::Socket(socket) => socket.max_buffered_bytes,
+        }
     }
 
     pub fn is_shared_memory(&self) -> bool {

@@ -56,8 +56,8 @@ pub fn register_client(
     let Answer::Welcome(welcome) = decode_answer(&exchange.answer_frame)? else {
         return Err(DecodeError::UnexpectedFrame(REPLY_FRAME).into());
     };
-    let channel = Channel::new(exchange.stream, options.transport, exchange.descriptors, &welcome)?;
     let grant = welcome.read_grant(&exchange.answer_frame).unwrap_or(Grant { capabilities: 0, generation: 0 });
+    let channel = Channel::new(exchange.stream, options.transport, exchange.descriptors, &welcome, grant)?;
     // The notice follows. No successor could learn the outcome of a send that preceded it.
     if grant.capabilities & capability::RESENDING != 0 && grant.generation == 0 {
         return Err(Error::Disconnected(NoticeReason::NoQuorum));

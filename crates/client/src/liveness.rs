@@ -68,7 +68,7 @@ mod tests {
 
     use ordercast_shm::{DaemonChannel, StatusPage};
     use ordercast_wire::event::MESSAGE_FRAME;
-    use ordercast_wire::handshake::Welcome;
+    use ordercast_wire::handshake::{Grant, Welcome};
     use ordercast_wire::session::CREDIT_FRAME;
 
     use super::*;
@@ -77,6 +77,7 @@ mod tests {
     use crate::error::Ending;
     use crate::fork::ProcessSocket;
 
+    const GRANT: Grant = Grant { capabilities: 0, generation: 0 };
     const WELCOME: Welcome = Welcome {
         connection_id: 1,
         send_window_bytes: 4096,
@@ -95,7 +96,8 @@ mod tests {
         let (daemon_channel, status_page) = (DaemonChannel::new(4096, 4096).unwrap(), StatusPage::new().unwrap());
         let descriptors = daemon_channel.list_descriptors(&status_page).map(|file| file.try_clone_to_owned().unwrap());
         let mut channel =
-            Channel::new(register_socket(stream), Transport::SharedMemory, descriptors.into(), &WELCOME).unwrap();
+            Channel::new(register_socket(stream), Transport::SharedMemory, descriptors.into(), &WELCOME, GRANT)
+                .unwrap();
         let start = Instant::now();
         let mut heartbeat_times_ms = heartbeat_times_ms.iter().peekable();
         call_times_ms.into_iter().find(|&time_ms| {
@@ -136,7 +138,8 @@ mod tests {
     #[test]
     fn heartbeats_behind_an_unreceived_event_count_only_when_they_are_new() {
         let (stream, mut daemon_stream) = UnixStream::pair().unwrap();
-        let mut channel = Channel::new(register_socket(stream), Transport::Socket, Vec::new(), &WELCOME).unwrap();
+        let mut channel =
+            Channel::new(register_socket(stream), Transport::Socket, Vec::new(), &WELCOME, GRANT).unwrap();
         daemon_stream.write_all(&[2, 0, 0, 0, MESSAGE_FRAME, 0]).unwrap();
         assert!(channel.poll_event().unwrap());
         let start = Instant::now();

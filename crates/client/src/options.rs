@@ -83,6 +83,7 @@ impl Default for ConnectOptions {
                 | capability::SINGLE_PROCESS
                 | capability::BACKLOG
                 | capability::BACKLOG_FILE
+                | capability::RECEIVE_WINDOW
                 | capability::TAIL
                 | capability::SUBSCRIPTIONS,
         }

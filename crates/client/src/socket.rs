@@ -13,6 +13,7 @@ use ordercast_wire::buffer::{ByteQueue, ReadOutcome};
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{ClientFrame, ControlFrame, Credit};
+use ordercast_wire::window::{WINDOW_UPDATE_BYTES, Window, compute_max_buffered_bytes};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, RecvMsg, SendAncillaryBuffer, SendFlags};
@@ -90,11 +91,17 @@ pub struct SocketChannel {
     flush_bytes: u64,
     /// Whether the socket has taken a frame since the last [`SocketChannel::read_heartbeats`].
     has_written: bool,
-    receive_limit_bytes: usize,
+    /// A call that waits for a credit fails once `events` exceeds this.
+    pub max_buffered_bytes: usize,
+    /// The bytes that were read after the welcome frame.
+    stream_bytes: u64,
+    /// The consumed bytes at which the next window frame is due. `u64::MAX` without a receive window.
+    next_window_bytes: u64,
 }
 
 impl SocketChannel {
-    pub fn new(welcome: &Welcome) -> io::Result<Self> {
+    pub fn new(welcome: &Welcome, has_window: bool) -> io::Result<Self> {
+        let limit_bytes = welcome.receive_limit_bytes as usize;
         Ok(Self {
             backlog_file: BacklogFile::Absent,
             deferred_notice: None,
@@ -112,7 +119,9 @@ impl SocketChannel {
             credit_read_at: Instant::now(),
             flush_bytes: 0,
             has_written: false,
-            receive_limit_bytes: welcome.receive_limit_bytes as usize,
+            max_buffered_bytes: if has_window { compute_max_buffered_bytes(limit_bytes) } else { limit_bytes },
+            stream_bytes: 0,
+            next_window_bytes: if has_window { WINDOW_UPDATE_BYTES } else { u64::MAX },
         })
     }
 
@@ -125,6 +134,7 @@ impl SocketChannel {
             self.read_frames(stream, self.taken_bytes.min(READ_BYTES));
         }
         while !self.has_frame() && self.read_frames(stream, READ_BYTES) {}
+        self.write_window_if_due(stream);
         self.has_frame()
     }
 
@@ -145,14 +155,14 @@ impl SocketChannel {
         self.events.consume(frame_bytes)
     }
 
-    /// Reads the newest credit, and keeps the events before it. Fails if they exceed the receive limit.
+    /// Reads the newest credit, and keeps the events before it. Fails if they exceed `max_buffered_bytes`.
     ///
     /// A daemon with a backlog refills the socket during these reads. So they end after one buffer's worth, unless fewer
     /// than `awaited_bytes` are confirmed.
     pub fn read_credit(&mut self, stream: &UnixStream, awaited_bytes: u64) -> Result<()> {
         let had_frame = self.has_frame();
         let (mut is_readable, mut read_count) = (true, 0);
-        while is_readable && !(self.has_frame() && self.events.get_bytes().len() > self.receive_limit_bytes) {
+        while is_readable && !(self.has_frame() && self.events.get_bytes().len() > self.max_buffered_bytes) {
             read_count += 1;
             is_readable = self.read_frames(stream, READ_BYTES)
                 && (read_count < BUFFER_READ_COUNT || !self.has_frame() || self.credit.confirmed_bytes < awaited_bytes);
@@ -248,6 +258,20 @@ impl SocketChannel {
         true
     }
 
+    /// No other frame may be partly written. The kernel does not split this one, and at a full socket it stays due.
+    fn write_window_if_due(&mut self, stream: &UnixStream) {
+        let consumed_bytes = self.stream_bytes - self.events.get_size() as u64;
+        if consumed_bytes >= self.next_window_bytes {
+            let mut frame = Vec::new();
+            Window { consumed_bytes }.write(&mut frame);
+            self.next_window_bytes = match rustix::net::send(stream, &frame, SendFlags::NOSIGNAL) {
+                Ok(_) => consumed_bytes + WINDOW_UPDATE_BYTES,
+                Err(Errno::PIPE) => u64::MAX,
+                Err(_) => self.next_window_bytes,
+            };
+        }
+    }
+
     fn has_frame(&self) -> bool {
         peek_frame(self.events.get_bytes()).is_some()
     }
@@ -265,6 +289,7 @@ impl SocketChannel {
         };
         let has_read = self.input.get_bytes().len() > previous_bytes;
         self.progress_count += u64::from(has_read);
+        self.stream_bytes += (self.input.get_size() - previous_bytes) as u64;
         if let Err(error) = self.sort_frames() {
             self.ending = Some(Ending::InvalidFrame(error));
         } else if let Some(Ending::Notice(reason)) = self.ending
@@ -320,7 +345,7 @@ mod tests {
             silence_timeout_ms: 20,
             name: "",
         };
-        (SocketChannel::new(&welcome).unwrap(), stream, daemon_stream)
+        (SocketChannel::new(&welcome, false).unwrap(), stream, daemon_stream)
     }
 
     #[test]

@@ -95,6 +95,8 @@ pub mod capability {
     pub const SUBSCRIPTIONS: u32 = 128;
     /// The frames of [`predecessor`](crate::predecessor). A client may use them only if they are granted.
     pub const RESENDING: u32 = 256;
+    /// The frame of [`window`](crate::window), on a socket. If it is granted, the client must write that frame.
+    pub const RECEIVE_WINDOW: u32 = 1024;
 }
 
 impl Hello<'_> {

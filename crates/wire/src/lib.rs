@@ -14,5 +14,6 @@ pub mod reader;
 pub mod request;
 pub mod session;
 pub mod subscription;
+pub mod window;
 
 pub use reader::{DecodeError, Reader};

@@ -197,6 +197,8 @@ class Channel:
         if taken_bytes >= _MIN_PROGRESS_BYTES and monotonic() - self._last_read_attempt_time >= _PROGRESS_READ_INTERVAL:
             self._poll_socket(min(taken_bytes, _READ_BYTES))
         session = self._session
+        if session.end_error is None:
+            session.update_window(self._write_window_frame)
         self._calls.current.recovery = partial(
             self._discard_events, session.reported_denial_count, session.last_position
         )
@@ -393,9 +395,13 @@ class Channel:
                 yield self._create_wait(deadline, needs_write)
         return True
 
-    def _require_buffer_space(self) -> None:
-        if self._session.is_receive_buffer_full():
-            count = len(self._session.events)
+    def _require_buffer_space(self, awaits_event: bool = False) -> None:
+        """Unlike a credit, an event can be beyond the receive window, so a wait for one fails at the receive limit."""
+        session = self._session
+        if session.count_buffered_bytes() >= (
+            session.receive_limit_bytes if awaits_event else session.max_buffered_bytes
+        ):
+            count = len(session.events)
             raise ReceiveBufferFullError(f"{count} unreceived events reach receive_limit_bytes; receive some first")
 
     def _get_request_error(self) -> OrdercastError:
@@ -426,6 +432,7 @@ class Channel:
             return False
         self._last_read_attempt_time = now = monotonic()
         has_changed = bool(self._unwritten) and self._write_bytes(self._partial_frame, self._unwritten)
+        session.update_window(self._write_window_frame)
         if session.is_receive_buffer_full():
             # Heartbeats are not read now, so only a write that does not progress shows silence.
             if not self._unwritten and not has_changed:
@@ -501,6 +508,19 @@ class Channel:
         if self._unwritten or self._is_write_closed:
             return False
         return self._write_bytes(frame, frame) and not self._is_write_closed
+
+    def _write_window_frame(self, frame: bytes) -> bool:
+        """Returns False if it needs a retry. The kernel does not split it, and a repetition has no effect."""
+        if self._unwritten:
+            return False
+        try:
+            self._socket.send(frame, socket.MSG_NOSIGNAL)
+        except BlockingIOError:
+            return False
+        except (BrokenPipeError, ConnectionResetError):
+            # The daemon applies no window to a closed input.
+            pass
+        return True
 
     def _write_bytes(self, frame: bytes, unwritten: bytes | memoryview) -> bool:
         """Writes from `unwritten`, a suffix of `frame`. Returns whether the state changed."""

@@ -38,7 +38,7 @@ DAEMON_GROUP: Final = "$daemons"
 PROTOCOL_VERSION: Final = 1
 HELLO, SEND, JOIN, LEAVE, FLUSH = 0x01, 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE, SEND_DENIED, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15
-SUBSCRIBE, UNSUBSCRIBE, PREDECESSOR = 0x07, 0x08, 0x09
+SUBSCRIBE, UNSUBSCRIBE, PREDECESSOR, WINDOW = 0x07, 0x08, 0x09, 0x0A
 SUBSCRIPTION, SUBSCRIPTION_REFUSED, REPLAYED, PROGRESS, HISTORY_UNAVAILABLE = 0x16, 0x17, 0x18, 0x19, 0x1A
 OUTCOME, LEASE_DENIED = 0x1B, 0x1C
 REQUEST_TYPES: Final = frozenset((SEND, JOIN, LEAVE, SUBSCRIBE, UNSUBSCRIBE))
@@ -52,10 +52,11 @@ _BACKLOG_FILE_CAPABILITY: Final = 16
 _TAIL_CAPABILITY: Final = 32
 _GRANT_CAPABILITY, SUBSCRIPTIONS_CAPABILITY, RESENDING_CAPABILITY = 64, 128, 256
 _LEASE_DENIALS_CAPABILITY: Final = 512
+RECEIVE_WINDOW_CAPABILITY: Final = 1024
 ID_PAIR: Final = struct.Struct("<QQ")
 _SHARD_FIELDS: Final = struct.Struct("<II")
 _POSITION_FIELDS: Final = struct.Struct("<Q?")
-_FLUSH_FRAME: Final = struct.Struct("<IBQ")
+_COUNT_FRAME: Final = struct.Struct("<IBQ")
 _VIEW_FIELDS: Final = struct.Struct("<QQB")
 _MEMBER_FIELDS: Final = struct.Struct("<Q?")
 # The length, the type, the position, and the length of the sender's name.
@@ -94,6 +95,7 @@ def encode_hello(
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
     capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _BACKLOG_FILE_CAPABILITY
     capabilities |= _TAIL_CAPABILITY | _GRANT_CAPABILITY | SUBSCRIPTIONS_CAPABILITY | RESENDING_CAPABILITY * resends
+    capabilities |= RECEIVE_WINDOW_CAPABILITY
     capabilities |= (_CLAIMS_CAPABILITY | _LEASE_DENIALS_CAPABILITY) * sends_claims
     return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
@@ -183,7 +185,11 @@ def encode_predecessor(generation: int, connection_id: int) -> bytes:
 
 
 def encode_flush(refused_count: int) -> bytes:
-    return _FLUSH_FRAME.pack(_FLUSH_FRAME.size - LENGTH_BYTES, FLUSH, refused_count)
+    return _COUNT_FRAME.pack(_COUNT_FRAME.size - LENGTH_BYTES, FLUSH, refused_count)
+
+
+def encode_window(consumed_bytes: int) -> bytes:
+    return _COUNT_FRAME.pack(_COUNT_FRAME.size - LENGTH_BYTES, WINDOW, consumed_bytes)
 
 
 # The decoders raise one of these for a malformed frame.

@@ -102,7 +102,7 @@ class Reconnector:
         self._retry_time, self._retry_delay = 0.0, _MIN_RETRY_DELAY
         self._reported_failure: str | None = None
         # That of the latest connection.
-        self._receive_limit_bytes = 0
+        self._max_read_ahead_bytes = 0
         # Whether the last `_poll_event` has taken an event that is not for the application.
         self._has_consumed_event = False
         # The library's own events: at most two per term, and one per connection.
@@ -375,7 +375,10 @@ class Reconnector:
             return None
         self._retry_delay, self._reported_failure = _MIN_RETRY_DELAY, None
         self.channel._is_end_reported = False
-        self._receive_limit_bytes = self.channel._session.receive_limit_bytes
+        # It covers the decoded events of an ended connection, and the rest in its socket.
+        self._max_read_ahead_bytes = max(
+            2 * self.channel._session.receive_limit_bytes, self.channel._session.max_buffered_bytes
+        )
         self._memberships.start_rejoin()
         self._sends.start_connection()
         if self._resumption is not None:

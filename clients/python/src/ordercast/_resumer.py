@@ -292,7 +292,7 @@ class Resumer(Reconnector):
             else:
                 frame = channel.write_pending_requests()
                 needs_write = frame is not None and channel._session.get_refusal(frame) is None
-                channel._require_buffer_space()
+                channel._require_buffer_space(awaits_event=not channel._session.has_progress)
                 wait = None if channel._poll_socket() else channel._create_wait(deadline, needs_write)
             if wait is not None:
                 if (remaining_time := deadline - monotonic()) <= 0:
@@ -304,9 +304,7 @@ class Resumer(Reconnector):
     def _read_event_ahead(self, is_closing: bool) -> Wait | None:
         """A program that never receives keeps only a few events, however often it reconnects."""
         entries, call = self._read_ahead, self._calls.current
-        # The bound covers the decoded events of an ended connection, and the rest in its socket.
-        limit_bytes = 2 * self._receive_limit_bytes
-        if entries and entries[-1].end_bytes - entries[0].end_bytes > limit_bytes and not is_closing:
+        if entries and entries[-1].end_bytes - entries[0].end_bytes > self._max_read_ahead_bytes and not is_closing:
             raise ReceiveBufferFullError(f"{len(entries)} unreceived events precede the next connection; receive them")
         cursor, session = self._get_stream_cursor(), self.channel._session
         reported_denial_count = session.reported_denial_count

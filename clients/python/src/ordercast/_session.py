@@ -3,6 +3,7 @@
 import math
 import struct
 from collections import deque
+from collections.abc import Callable
 from typing import Final, NamedTuple, cast
 
 from . import _codec
@@ -22,6 +23,9 @@ _MAX_FRAME_BYTES: Final = 32_769
 _MIN_EVENT_BYTES: Final = 26
 _MIN_MEMBER_BYTES: Final = 10
 _REFILL_TIMEOUT: Final = 0.02
+_WINDOW_UPDATE_BYTES: Final = 256 << 10
+# The unreceived messages within a receive window never reach twice the receive limit plus this.
+_WINDOW_BUFFER_BYTES: Final = 5 << 20
 
 
 def get_cost_bytes(frame: bytes) -> int:
@@ -75,6 +79,11 @@ class Session:
         self._taken_denial_count = 0
         self._send_window_bytes = 0
         self.receive_limit_bytes = _MAX_FRAME_BYTES
+        self.max_buffered_bytes = _MAX_FRAME_BYTES
+        """The size of the unreceived events at which the socket is no longer read."""
+        self._stream_bytes = 0
+        # The consumed bytes at which the next WINDOW frame is due.
+        self._next_window_bytes = math.inf
         self._is_daemon_full = False
         self._has_backlog = False
         # Whether the daemon has more bytes, and no wait for those has begun since the last read.
@@ -88,6 +97,7 @@ class Session:
 
     def handle_bytes(self, data: bytes) -> None:
         """Decodes the next bytes of the stream. A notice or an invalid frame sets `end_error`."""
+        self._stream_bytes += len(data)
         data, self.taken_bytes = self._incomplete_frame + data, 0
         queued_count = len(self.events)
         fragment_bytes = len(self._fragments)
@@ -112,8 +122,15 @@ class Session:
         return _REFILL_TIMEOUT if is_due else 0
 
     def is_receive_buffer_full(self) -> bool:
-        """Whether the events that the application has not taken reach the receive limit."""
-        return self.count_buffered_bytes() >= self.receive_limit_bytes
+        """Whether the events that the application has not taken reach `max_buffered_bytes`."""
+        return self.count_buffered_bytes() >= self.max_buffered_bytes
+
+    def update_window(self, write_frame: Callable[[bytes], bool]) -> None:
+        """Passes a WINDOW frame to `write_frame` if one is due. It stays due unless that returns True."""
+        if self._stream_bytes >= self._next_window_bytes:
+            consumed_bytes = self._stream_bytes - self.count_buffered_bytes()
+            if consumed_bytes >= self._next_window_bytes and write_frame(_codec.encode_window(consumed_bytes)):
+                self._next_window_bytes = consumed_bytes + _WINDOW_UPDATE_BYTES
 
     def count_buffered_bytes(self) -> int:
         """Returns the size of the inputs with an event that the application has not taken."""
@@ -263,6 +280,11 @@ class Session:
             name, offset = _codec.decode_name(body, _WELCOME_FIELDS.size)
             if offset < len(body):
                 self.capabilities, self.generation = _GRANT_FIELDS.unpack_from(body, offset)
+            self.max_buffered_bytes = self.receive_limit_bytes
+            if self.capabilities & _codec.RECEIVE_WINDOW_CAPABILITY:
+                self.max_buffered_bytes = 2 * self.receive_limit_bytes + _WINDOW_BUFFER_BYTES
+                self._next_window_bytes = _WINDOW_UPDATE_BYTES
+                self._stream_bytes -= HEADER.size + len(body)
             self.member = Member(connection_id, name)
             self.members.start_connection(self.member)
         elif frame_type == _codec.REJECT:

@@ -215,6 +215,11 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         }
     }
 
+    /// Returns a size that covers the rest of this connection's events, and the start of the next one's replay.
+    pub(crate) fn get_max_read_ahead_bytes(&self) -> usize {
+        self.channel.get_max_buffered_bytes().max(2 * self.receive_limit_bytes)
+    }
+
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes
     }

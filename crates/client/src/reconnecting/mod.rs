@@ -349,8 +349,7 @@ impl ReconnectingConnection {
                 }
                 (connection.views, connection.updates_views) = (self.views.take(), false);
                 self.generation = connection.get_cursor(0).generation;
-                // It must hold the rest of one connection's events, and the start of the next one's replay.
-                self.read_ahead.max_event_bytes = Some(2 * connection.get_receive_limit_bytes());
+                self.read_ahead.max_event_bytes = Some(connection.get_max_read_ahead_bytes());
                 self.read_ahead.is_connection_closing = false;
                 let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
                 (self.connection, self.reported_failure, self.has_unsent_change) = (Some(connection), None, false);

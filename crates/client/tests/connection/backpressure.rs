@@ -95,7 +95,7 @@ fn socket_flush_does_not_buffer_events_without_bound() {
     let daemon = TestDaemon::start("");
     let options = ConnectOptions::new().transport(Transport::Socket).receive_limit_bytes(100_000);
     let mut connection = daemon.connect_member(&options, "g");
-    let failed_index = (0..100).find(|&index| {
+    let failed_index = (0..550).find(|&index| {
         send_payload(&mut connection, "g", index, 10_000);
         connection.flush(Some(TIMEOUT)).is_err_and(|error| matches!(error, Error::ReceiveBufferFull))
     });

@@ -63,6 +63,8 @@ pub struct Connection {
     pub notice: Option<NoticeReason>,
     /// Whether the client has announced the capability `BACKLOG_FILE`.
     pub accepts_backlog_file: bool,
+    /// Whether it has announced `RECEIVE_WINDOW` for a socket. The window itself ends with the output.
+    pub accepts_window_frames: bool,
     /// The last request for `extra_socket_bytes`. The kernel can grant less, and the request is then not repeated.
     pub requested_socket_bytes: usize,
     /// When the client last made space in its blocked socket.
@@ -117,6 +119,7 @@ impl Connection {
             receive_queue: ReceiveQueue::new(0, DeliveryClock::default()),
             notice: None,
             accepts_backlog_file: false,
+            accepts_window_frames: false,
             requested_socket_bytes: 0,
             read_at: None,
             is_copy_queued: false,

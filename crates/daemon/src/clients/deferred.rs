@@ -15,6 +15,7 @@ use ordercast_wire::session::FRAGMENT_BYTES;
 
 use super::connection::{Connection, ConnectionState};
 use super::output::{MAX_BACKLOG_BYTES, Output};
+use super::receive_window::measure_own_message;
 use super::{ClientLimits, ClientServer};
 
 /// A frame up to this size does not count against `COPY_BUDGET_BYTES`, unless it follows a deferred one.
@@ -76,6 +77,7 @@ impl ClientServer {
             return Ok(true);
         } else if connection.receive_queue.deferred.get_byte_count() > 0
             || connection.receive_queue.deferred.is_blocked()
+            || connection.is_window_full()
             || (is_large && self.copied_bytes >= COPY_BUDGET_BYTES)
         {
             return Ok(false);
@@ -117,9 +119,12 @@ impl ClientServer {
         Ok(true)
     }
 
-    /// Appends `frame` to a connection's deferred frames.
+    /// Appends `frame` to a connection's deferred frames, unless it passes them.
     pub(super) fn defer_frame(&mut self, key: ClientKey, frame: &[u8]) {
         let connection = &mut self.connections[key];
+        if connection.take_outcome(frame) {
+            return self.schedule.add_flush(key, connection);
+        }
         let output_bytes = connection.output.get_queued_bytes();
         let is_queue = matches!(connection.output, Output::Queue(_));
         if is_queue && output_bytes > 0 && output_bytes + frame.len() > connection.receive_queue.get_limit_bytes() {
@@ -132,6 +137,11 @@ impl ClientServer {
         // A blocked socket gets its next time slice from the write that empties its backlog.
         if is_queue || !connection.receive_queue.deferred.is_blocked() {
             self.schedule.add_copy(key, connection);
+        }
+        let connection_id = connection.connection_id;
+        if let Some(window) = connection.get_receive_window() {
+            window.own_deferred_bytes += measure_own_message(frame, connection_id);
+            self.flush_if_window_has_space(key);
         }
     }
 
@@ -193,6 +203,7 @@ impl ClientServer {
         while copied_bytes < COPY_SLICE_BYTES
             && let connection = &mut self.connections[key]
             && !connection.receive_queue.deferred.is_blocked()
+            && !connection.is_window_full()
             && let Some((frame, offset)) = connection.receive_queue.deferred.get_first_frame()
             && let Output::Socket(output) = &mut connection.output
         {
@@ -200,8 +211,12 @@ impl ClientServer {
                 self.write_socket(key)?;
                 continue;
             }
+            if let Some(window) = output.window.as_mut().filter(|window| offset == 0 && window.own_deferred_bytes > 0) {
+                window.own_deferred_bytes -= measure_own_message(&frame.bytes, connection.connection_id);
+            }
             let byte_count = output.push_event_part(&frame.bytes, offset);
             connection.receive_queue.deferred.consume_bytes(byte_count);
+            connection.push_outcome_if_due();
             copied_bytes += byte_count;
         }
         Ok(())

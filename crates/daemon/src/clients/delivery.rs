@@ -238,15 +238,18 @@ impl ClientServer {
         let Output::Socket(output) = &mut connection.output else { return Ok(()) };
         let backlog_bytes = output.get_backlog_bytes();
         let waiting_bytes = backlog_bytes + connection.receive_queue.deferred.get_byte_count();
-        let is_refill = connection.receive_queue.deferred.is_blocked()
+        let was_window_blocking = output.window.as_ref().is_some_and(|window| window.is_blocking);
+        let was_socket_full = connection.receive_queue.deferred.is_blocked() && !was_window_blocking;
+        let is_refill = was_socket_full
             || (waiting_bytes > backlog_bytes
+                && !was_window_blocking
                 && connection.read_at.is_some_and(|time| self.now - time < MAX_REFILL_TIME));
         let has_missed_refill = is_refill
             && output.reported_backlog.is_none()
             && connection.phase == ConnectionState::Session
             && is_buffer_empty(&connection.stream, connection.extra_socket_bytes)?;
         output.write_backlog(&connection.stream)?;
-        let has_read = connection.receive_queue.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes;
+        let has_read = was_socket_full && output.get_backlog_bytes() < backlog_bytes;
         if has_read {
             connection.read_at = Some(self.now);
         }
@@ -260,9 +263,14 @@ impl ClientServer {
             output.write_backlog(&connection.stream)?;
         }
         let has_deferred = connection.receive_queue.deferred.get_byte_count() > 0;
+        let awaits_window = has_deferred && connection.is_window_full();
+        let Output::Socket(output) = &mut connection.output else { return Ok(()) };
+        if let Some(window) = &mut output.window {
+            window.is_blocking = awaits_window;
+        }
         output.report_backlog(&connection.stream, has_deferred, connection.extra_socket_bytes)?;
-        connection.receive_queue.deferred.set_blocked(output.has_backlog());
-        if !output.has_backlog() && connection.receive_queue.deferred.get_byte_count() > 0 {
+        connection.receive_queue.deferred.set_blocked(output.has_backlog() || awaits_window);
+        if has_deferred && !connection.receive_queue.deferred.is_blocked() {
             self.schedule.add_copy(key, connection);
         }
         Ok(())

@@ -31,7 +31,7 @@ use super::{ClientServer, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// `LEASE_DENIALS` and every lower bit.
-const IMPLEMENTED_CAPABILITIES: u32 = capability::LEASE_DENIALS | (capability::LEASE_DENIALS - 1);
+const IMPLEMENTED_CAPABILITIES: u32 = capability::RECEIVE_WINDOW | (capability::RECEIVE_WINDOW - 1);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
@@ -196,7 +196,10 @@ impl ClientServer {
                 connection.access.accepts_lease_denials = capabilities & capability::LEASE_DENIALS != 0;
                 connection.access.accepts_subscriptions = capabilities & capability::SUBSCRIPTIONS != 0;
                 connection.access.accepts_tail = capabilities & capability::TAIL != 0;
+                connection.accepts_window_frames =
+                    capabilities & capability::RECEIVE_WINDOW != 0 && hello.transport == Transport::Socket;
                 if let Output::Socket(output) = &mut connection.output {
+                    output.window = connection.accepts_window_frames.then(Default::default);
                     output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
                 }
                 connection.accepts_backlog_file = capabilities & capability::BACKLOG_FILE != 0;

@@ -9,6 +9,7 @@ use ordercast_wire::DecodeError;
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::session::MAX_REQUEST_FRAME_BYTES;
+use ordercast_wire::window::Window;
 
 /// A protocol violation.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +41,8 @@ pub struct SocketInput {
     pub buffer: ByteQueue,
     /// From the client's last flush frame.
     pub refused_count: u64,
+    /// The size of the first frames of `buffer` that [`SocketInput::scan_window_frames`] has examined.
+    scanned_bytes: usize,
 }
 
 impl SocketInput {
@@ -55,7 +58,19 @@ impl SocketInput {
 
     /// Removes the frame that [`SocketInput::peek_frame`] has returned.
     pub fn take_frame(&mut self) -> &[u8] {
-        self.buffer.consume(peek_frame_size(self.buffer.get_bytes()).expect("a frame is available"))
+        let frame_bytes = peek_frame_size(self.buffer.get_bytes()).expect("a frame is available");
+        self.scanned_bytes = self.scanned_bytes.saturating_sub(frame_bytes);
+        self.buffer.consume(frame_bytes)
+    }
+
+    /// Returns the highest `consumed_bytes` in the frames that are complete since the last call, or 0. They stay queued.
+    pub fn scan_window_frames(&mut self) -> u64 {
+        let mut consumed_bytes = 0;
+        while let Some(frame) = peek_frame(&self.buffer.get_bytes()[self.scanned_bytes..]) {
+            consumed_bytes = consumed_bytes.max(Window::decode(frame).map_or(0, |window| window.consumed_bytes));
+            self.scanned_bytes += frame.len();
+        }
+        consumed_bytes
     }
 }
 

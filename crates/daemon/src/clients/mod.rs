@@ -25,6 +25,7 @@ mod owner_process;
 mod reader_lag;
 mod receive_budget;
 mod receive_queue;
+mod receive_window;
 mod request_budget;
 mod requests;
 mod schedule;

@@ -16,6 +16,7 @@ use ordercast_wire::session::{ControlFrame, Credit, FRAGMENT_BYTES};
 
 use super::backlog_file;
 use super::receive_budget::ReceiveCharge;
+use super::receive_window::ReceiveWindow;
 use super::shared_frames::DeferredFrames;
 use super::socket_buffer::{open_notice_space, resize_buffer};
 
@@ -125,6 +126,10 @@ pub struct SocketOutput {
     pub reported_backlog: Option<bool>,
     /// The result of [`SocketOutput::write_backlog_file`]. The notice carries its descriptor.
     pub backlog_file: Option<File>,
+    /// The bytes that the socket has taken after the welcome frame.
+    written_bytes: u64,
+    /// `None` unless the client has announced the capability `RECEIVE_WINDOW`.
+    pub window: Option<ReceiveWindow>,
 }
 
 /// Appends a short event frame, or the fragment of a long one at `offset`. Returns how many of its bytes it took.
@@ -209,6 +214,12 @@ impl SocketOutput {
         self.backlog.get_size() + self.answer_bytes
     }
 
+    /// Returns the offset in the stream at which the next frame would start.
+    #[inline]
+    pub fn get_stream_bytes(&self) -> u64 {
+        self.written_bytes + self.backlog.get_size() as u64
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.get_backlog_bytes() > 0
     }
@@ -233,8 +244,8 @@ impl SocketOutput {
         if self.reported_backlog.is_none() {
             return Ok(());
         }
-        if !has_deferred && !self.has_backlog() {
-            self.push_backlog_frame(false);
+        if !self.has_backlog() && (!has_deferred || self.window.as_ref().is_some_and(|window| window.is_blocking)) {
+            self.push_backlog_frame(has_deferred);
             self.write_backlog(stream)?;
         }
         if self.has_backlog() {
@@ -272,6 +283,7 @@ impl SocketOutput {
         self.credit_end_bytes = self.credit_end_bytes.saturating_sub(written_bytes);
         self.event_end_bytes = self.event_end_bytes.saturating_sub(written_bytes);
         self.backlog.consume(written_bytes);
+        self.written_bytes += written_bytes as u64;
         Ok(())
     }
 

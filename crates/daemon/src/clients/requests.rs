@@ -8,6 +8,7 @@ use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 use ordercast_wire::subscription::SubscriptionRequest;
+use ordercast_wire::window::Window;
 
 use super::ClientServer;
 use super::connection::{Connection, ConnectionState};
@@ -17,7 +18,7 @@ use super::request_budget::READ_BYTES;
 
 /// The cost after which a connection's time slice ends.
 const MAX_SLICE_BYTES: usize = 64 << 10;
-/// What a flush frame counts against a time slice.
+/// What a flush or window frame counts against a time slice.
 const FLUSH_COST_BYTES: usize = 128;
 
 /// Why a time slice ended.
@@ -65,6 +66,7 @@ impl ClientServer {
                 let frame = connection.input.take_frame(&mut self.request_frame)?;
                 let is_request = match connection.access.accepts_resumption_frame(frame) {
                     true => SubscriptionRequest::decode(frame).is_ok(),
+                    false if connection.accepts_window_frames && Window::decode(frame).is_ok() => false,
                     false => matches!(ClientFrame::decode(frame)?, ClientFrame::Request(_)),
                 };
                 self.discarded_request_count += usize::from(is_request);
@@ -133,6 +135,7 @@ impl ClientServer {
         } else if is_ended && !connection.is_input_closed {
             connection.handle_hangup();
         }
+        self.apply_window_frames(key);
         let slice_end = loop {
             let share_bytes = self.get_fair_share(node);
             let connection = &mut self.connections[key];
@@ -157,6 +160,7 @@ impl ClientServer {
             self.check_unwritten_pages(key)?;
         };
         let can_read = self.get_read_allowance(key, ignores_limits) > 0;
+        self.record_input_state(key, can_read);
         let connection = &mut self.connections[key];
         if let Input::Queue(requests) = &mut connection.input {
             requests.queue.release_frames();
@@ -210,13 +214,25 @@ impl ClientServer {
 
     /// Handles the next frame, and returns its cost.
     fn submit_request(&mut self, key: ClientKey, node: &mut Node) -> Result<usize, InputError> {
-        let Connection { input, access, stream, credit, sent_count, is_daemon_group_allowed, .. } =
-            &mut self.connections[key];
+        let Connection {
+            input,
+            access,
+            stream,
+            credit,
+            sent_count,
+            is_daemon_group_allowed,
+            accepts_window_frames,
+            ..
+        } = &mut self.connections[key];
         let frame = input.take_frame(&mut self.request_frame)?;
         let permissions = access.take_permissions(frame.len(), self.access_policy.as_mut(), stream);
         if access.accepts_resumption_frame(frame) {
             let frame = frame.to_vec();
             return self.submit_resumption_frame(key, node, &frame, permissions);
+        }
+        if *accepts_window_frames && Window::decode(frame).is_ok() {
+            // `apply_window_frames` has applied it.
+            return Ok(FLUSH_COST_BYTES);
         }
         let request = match ClientFrame::decode(frame)? {
             ClientFrame::Request(request) => request,

@@ -181,6 +181,12 @@ impl DeferredFrames {
         Some((self.blocks.front()?.front()?, self.first_frame_offset))
     }
 
+    /// Whether the output has taken only some fragments of the first frame.
+    #[inline]
+    pub fn has_partial_frame(&self) -> bool {
+        self.first_frame_offset > 0
+    }
+
     /// Returns each frame, and the offset of its bytes that are not yet copied.
     pub fn iterate_frames(&self) -> impl Iterator<Item = (&[u8], usize)> {
         let offsets = std::iter::once(self.first_frame_offset).chain(std::iter::repeat(0));

@@ -3,6 +3,7 @@
 mod backlog_file;
 mod fixture;
 mod held_hellos;
+mod receive_window;
 mod receiving;
 mod slow_readers;
 mod subscriptions;

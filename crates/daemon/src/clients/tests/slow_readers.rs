@@ -479,7 +479,6 @@ fn socket_reader_that_stalls_after_a_read_ahead_is_evicted_without_further_event
 
 /// Bug 971. The fixture orders no request, so a flush that can read its credit times out.
 #[test]
-#[should_panic(expected = "socket: Err(ReceiveBufferFull)")]
 fn flush_after_each_message_of_a_catch_up_can_read_its_credit() {
     for transport in [Transport::SharedMemory, Transport::Socket] {
         let mut fixture = create_fixture(MIB, 512 * MIB);

@@ -223,7 +223,7 @@ final class Channel {
       refusal = writeFrames();
     }
     while (refusal != null
-        && isBlockedByEvents()
+        && isBlockedByEvents(refusal == RefusedException.Reason.RECONNECTING)
         && partialRequest == null
         && !requests.isEmpty()) {
       settleRequest(requests.element(), new ReceiveBufferFullException("the unreceived events"));
@@ -298,9 +298,15 @@ final class Channel {
         || resumption != null && !resumption.sends.isConfirmed(session);
   }
 
-  /** The restorer makes space in the buffer of a connection that has ended. */
-  private boolean isBlockedByEvents() {
-    return session.isReceiveBufferFull() && (resumption == null || !transport.isWriteClosed());
+  /**
+   * The restorer makes space in the buffer of a connection that has ended. Unlike a credit or an
+   * outcome, the first cursor can be beyond the receive window, so that wait fails at the receive
+   * limit.
+   */
+  private boolean isBlockedByEvents(boolean isReconnecting) {
+    boolean awaitsEvent = isReconnecting && !session.hasProgress;
+    long maxBytes = awaitsEvent ? session.receiveLimitBytes : session.maxBufferedBytes;
+    return session.bufferedBytes >= maxBytes && (resumption == null || !transport.isWriteClosed());
   }
 
   private void awaitRequest(Request request, double deadline, Duration timeout)
@@ -506,7 +512,7 @@ final class Channel {
         settleRequest(flush, session.takeDenialError(flush.reportedDenialCount));
       } else if (session.endError != null && resumption == null) {
         settleRequest(flush, session.endError);
-      } else if (isBlockedByEvents()) {
+      } else if (isBlockedByEvents(false)) {
         settleRequest(flush, new ReceiveBufferFullException("the unreceived events"));
       }
     }

@@ -22,6 +22,7 @@ final class Frames {
   static final byte SUBSCRIBE = 0x07;
   static final byte UNSUBSCRIBE = 0x08;
   static final byte PREDECESSOR = 0x09;
+  static final byte WINDOW = 0x0a;
   static final byte MESSAGE = 0x10;
   static final byte VIEW = 0x11;
   static final byte JOIN_REFUSED = 0x12;
@@ -49,6 +50,7 @@ final class Frames {
   private static final int MAX_GROUP_NAME_BYTES = 255;
   private static final int MAX_CLIENT_NAME_BYTES = 64;
   private static final int PROTOCOL_VERSION = 1;
+  static final int RECEIVE_WINDOW_CAPABILITY = 1 << 10;
   private static final int REQUEST_OVERHEAD_BYTES = 128;
   // denials, single_process, tail, grant and subscriptions. Java 17 cannot receive the descriptor
   // of backlog_file.
@@ -67,7 +69,7 @@ final class Frames {
   /** Returns what {@code frame} takes of the send window. */
   static int getCostBytes(byte[] frame) {
     byte type = frame[LENGTH_BYTES];
-    boolean isRequest = type != HELLO && type != FLUSH && type != PREDECESSOR;
+    boolean isRequest = type != HELLO && type != FLUSH && type != PREDECESSOR && type != WINDOW;
     return isRequest ? REQUEST_OVERHEAD_BYTES + frame.length - HEADER_BYTES : 0;
   }
 
@@ -91,6 +93,7 @@ final class Frames {
         .put(encodedName)
         .putInt(
             CAPABILITIES
+                | RECEIVE_WINDOW_CAPABILITY
                 | (sendsClaims ? ELECTION_CAPABILITIES : 0)
                 | (options.resumes ? RESENDING_CAPABILITY : 0))
         .array();
@@ -181,6 +184,10 @@ final class Frames {
 
   static byte[] encodeFlush(long refusedCount) {
     return allocateFrame(FLUSH, Long.BYTES).putLong(refusedCount).array();
+  }
+
+  static byte[] encodeWindow(long consumedBytes) {
+    return allocateFrame(WINDOW, Long.BYTES).putLong(consumedBytes).array();
   }
 
   private static ByteBuffer allocateFrame(byte type, int bodyBytes) {

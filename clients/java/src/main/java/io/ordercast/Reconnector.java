@@ -206,8 +206,7 @@ final class Reconnector {
   /** Returns whether the state has changed. */
   private boolean readEventAhead() throws ReceiveBufferFullException {
     Session session = channel.session;
-    // The bound covers the buffered events of an ended connection, and the rest in its socket.
-    if (!isClosed && events.exceedsLimit(2 * session.receiveLimitBytes)) {
+    if (!isClosed && events.exceedsLimit(session.getMaxReadAheadBytes())) {
       throw new ReceiveBufferFullException("the events before the next connection");
     }
     Cursor earlierCursor = getStreamCursor();

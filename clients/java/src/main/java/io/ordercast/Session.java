@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 final class Session {
   private static final int MAX_FRAME_LENGTH = 32_769;
   private static final int MAX_EVENT_LENGTH = 1 << 30;
+  private static final int WINDOW_UPDATE_BYTES = 256 << 10;
+  // The unreceived messages within a receive window never reach twice the receive limit plus this.
+  private static final int WINDOW_BUFFER_BYTES = 5 << 20;
 
   /** The predecessor's first {@code requestCount} requests are ordered or refused. */
   record Outcome(long requestCount, long deniedSendCount) {
@@ -41,6 +44,9 @@ final class Session {
   double silenceTimeoutMs = Clock.NEVER;
   long receiveLimitBytes = Long.MAX_VALUE;
 
+  /** The value of {@link #bufferedBytes} at which the socket is no longer read. */
+  long maxBufferedBytes = Long.MAX_VALUE;
+
   /** What to throw after the last event. Null while the connection is open. */
   OrdercastException endError;
 
@@ -62,6 +68,13 @@ final class Session {
   private long deniedSendCount;
   private long takenDenialCount;
   private long sendWindowBytes;
+
+  /** The size of the complete frames after WELCOME. */
+  private long streamBytes;
+
+  /** The consumed bytes at which the next WINDOW frame is due. */
+  private long nextWindowBytes = Long.MAX_VALUE;
+
   private boolean isDaemonFull;
   private boolean isDiscarding;
   private boolean hasTailMarker;
@@ -72,7 +85,20 @@ final class Session {
   private final Queue<ByteBuffer> batches = new ArrayDeque<>();
 
   boolean isReceiveBufferFull() {
-    return bufferedBytes >= receiveLimitBytes;
+    return bufferedBytes >= maxBufferedBytes;
+  }
+
+  /** It covers the buffered events of an ended connection, and the rest in its socket. */
+  long getMaxReadAheadBytes() {
+    return Math.max(2 * receiveLimitBytes, maxBufferedBytes);
+  }
+
+  long getConsumedBytes() {
+    return streamBytes - bufferedBytes;
+  }
+
+  boolean isWindowFrameDue() {
+    return getConsumedBytes() >= nextWindowBytes;
   }
 
   /**
@@ -90,6 +116,7 @@ final class Session {
         }
         byte type = input.get(offset + Frames.LENGTH_BYTES);
         hasProgress |= type == Frames.PROGRESS;
+        streamBytes += member != null ? end - offset : 0;
         boolean isEventExpected = member != null && fragmentedEvent == null;
         if (!isEventExpected || !isEventType(type)) {
           copyBatch(input, batchStart, offset);
@@ -170,6 +197,9 @@ final class Session {
     int costBytes = Frames.getCostBytes(frame);
     sentBytes += costBytes;
     requestCount += costBytes > 0 ? 1 : 0;
+    if (frame[Frames.LENGTH_BYTES] == Frames.WINDOW) {
+      nextWindowBytes = getConsumedBytes() + WINDOW_UPDATE_BYTES;
+    }
   }
 
   void throwUnreportedDenials() throws SendDeniedException {
@@ -265,8 +295,9 @@ final class Session {
     if (!body.hasRemaining()) {
       throw new IllegalArgumentException("WELCOME has no generation, which needs daemon 0.3.0");
     }
-    // The granted capabilities.
-    body.getInt();
+    boolean hasWindow = (body.getInt() & Frames.RECEIVE_WINDOW_CAPABILITY) != 0;
+    maxBufferedBytes = hasWindow ? 2 * receiveLimitBytes + WINDOW_BUFFER_BYTES : receiveLimitBytes;
+    nextWindowBytes = hasWindow ? WINDOW_UPDATE_BYTES : Long.MAX_VALUE;
     generation = body.getLong();
     decoder = new Decoder(generation);
     member = new Member(connectionId, name, false);

@@ -161,8 +161,14 @@ final class Transport {
     this.isCreditAwaited = isCreditAwaited;
   }
 
-  /** Wakes the I/O thread if it must wait for another operation. */
+  /**
+   * Moves the receive window if that is due, and wakes the I/O thread if it must wait for another
+   * operation.
+   */
   void updateOperations() {
+    if (session.isWindowFrameDue() && !isWriteClosed) {
+      startFrame(Frames.encodeWindow(session.getConsumedBytes()));
+    }
     int operations = getNeededOperations();
     if ((operations & ~awaitedOperations) != 0 && session.endError == null && selector != null) {
       awaitedOperations |= operations;
@@ -190,11 +196,13 @@ final class Transport {
   }
 
   /**
-   * The I/O thread reads up to half of the receive limit. The other half lets a waiting call reach
-   * its credit.
+   * The I/O thread reads up to half of the receive limit. The rest of the buffer lets a waiting
+   * call reach its credit.
    */
   private boolean isReadingAllowed() {
-    return session.bufferedBytes * (isCreditAwaited ? 1 : 2) < session.receiveLimitBytes;
+    return isCreditAwaited
+        ? !session.isReceiveBufferFull()
+        : 2 * session.bufferedBytes < session.receiveLimitBytes;
   }
 
   private int getNeededOperations() {

@@ -14,7 +14,7 @@ class FramesTest {
     ConnectOptions options = ConnectOptions.builder().build();
     HexFormat format = HexFormat.of();
     assertEquals(
-        "120000000101000000000100000000026331e5000000",
+        "120000000101000000000100000000026331e5040000",
         format.formatHex(Frames.encodeHello(options, "c1", false)));
     assertEquals(
         "020000000467", format.formatHex(Frames.encodeChange(new Target.Group("g"), true)));
