@@ -182,7 +182,7 @@ Four tests were new, and changed after their first commit.
 
 ## Changes after 19671fec
 
-These were reviewed by a model that wrote none of the changes. It read the diff of all tests, the checker, the simulator's checks and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests or the new history rules.
+These were reviewed by a model that wrote none of the changes. It read the diff of all tests, the checker, the simulator's checks and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests or the new history rules. It ends at 4f9dc63e.
 The authors' lists lacked several rows of the next table, among them the first, second and fifth.
 
 | Check at 19671fec | Change | Result |
@@ -204,6 +204,8 @@ The authors' lists lacked several rows of the next table, among them the first, 
 | Every simulation runs at protocol version 8 | At 9, apart from a few directed tests | **Weaker for version 8,** at which every upgraded cluster starts. The ring-loss seeds 0 to 39 passed once at 8, with the earlier rule for tails |
 | `types.txt` only gains lines | `Probe` and `Searching` have a further suffix | As strict: the released datagrams are now fixtures too |
 | Two tests of `access_rules.rs` | They delete the record of the last accepted file | As strict: the refusal by the cluster is still tested, and a new test covers the record |
+| `socket_flush_does_not_buffer_events_without_bound`: the error within 1 MB of events | Within 5.5 MB, at the same limit of 100 KB | **Weaker,** and required by the [receive window](receive-window.md): a library buffers twice the limit plus 5 MiB. Every event must still arrive |
+| The expected failures of 971 and 2600, the example of a hello, and Go's mock daemon | Passing tests, and a new capability, which the mock declines | Stricter, or as strict |
 | The configuration's tests, `upgrades.rs`, `bad_input.rs`, the alerts' time scale, the chart's check, the recipes and four mutations | Follow new fields, helpers or moved code | As strict. The chart's check expects no zone if the API server lacks that feature gate |
 
 Two independent memory checks exceed their bounds since the history has its own budget. Copies of them ran twice on a9cfb409, and the excess is the history alone.
