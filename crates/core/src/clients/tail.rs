@@ -13,6 +13,7 @@ mod log;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::session::TAIL_MARKER;
@@ -55,6 +56,10 @@ struct EndedStream {
     exchange: LogExchange,
     /// By [`Context::get_real_time`].
     ended_at: Time,
+    /// [`Context::paused`] at the last poll.
+    paused: Duration,
+    /// No timeout expires before this time, so that the daemon can ask the other survivors after a pause.
+    extended_until: Time,
     pending: Option<PendingClients>,
 }
 
@@ -98,17 +103,17 @@ impl Tail {
         self.ended.as_ref().map(|ended| ended.exchange.generation)
     }
 
-    /// Replaces the vote, after the end of the previous tail.
-    pub fn replace_vote(&mut self, output: &mut dyn Output, vote: TailVote) {
-        self.end_clients(output);
-        (self.vote, self.current, self.ended) = (vote, None, None);
+    /// Clients that wait for an earlier tail continue to. The next generation can have removed this daemon during a pause.
+    pub fn replace_vote(&mut self, vote: TailVote) {
+        self.ended.take_if(|ended| ended.pending.is_none());
+        (self.vote, self.current) = (vote, None);
     }
 
     /// Returns the exchange of `generation`, with all that `delivery` knows.
     pub fn take_exchange(&mut self, context: &Context, generation: u64, delivery: &Delivery) -> LogExchange {
         let log = delivery.export_tail_log();
         let Some(mut exchange) = self.current.take().filter(|exchange| exchange.generation == generation) else {
-            return LogExchange::new(generation, log, delivery.list_tail_peers(context));
+            return LogExchange::new(context.now, generation, log, delivery.list_tail_peers(context));
         };
         exchange.rebase_log(log);
         *exchange
@@ -119,7 +124,7 @@ impl Tail {
         self.current = Some(Box::new(exchange));
     }
 
-    /// Replaces the vote, and takes over `clients`.
+    /// Ends the previous tail, replaces the vote, and takes over `clients`.
     pub fn begin_vote(
         &mut self,
         context: &mut Context,
@@ -134,8 +139,10 @@ impl Tail {
             cut_at: None,
             has_commit: false,
         });
-        self.replace_vote(context.output, TailVote::StreamEnd(StreamEnd { has_recipients: pending.is_some(), ..end }));
-        self.ended = Some(Box::new(EndedStream { exchange, ended_at: context.get_real_time(), pending }));
+        self.end_clients(context.output);
+        self.replace_vote(TailVote::StreamEnd(StreamEnd { has_recipients: pending.is_some(), ..end }));
+        let (ended_at, paused) = (context.get_real_time(), context.paused);
+        self.ended = Some(Box::new(EndedStream { exchange, ended_at, paused, extended_until: Time(0), pending }));
     }
 
     /// Keeps the first table that the daemon replaces after [`Self::begin_vote`].
@@ -191,7 +198,8 @@ impl Tail {
         }
     }
 
-    /// Exchanges the log of the present `generation`, once that has had no working ring since `available_at` for long enough.
+    /// Exchanges the log of the present `generation`, once that `is_replaced`, or has had no working ring since
+    /// `available_at` for long enough.
     #[inline]
     pub fn poll_current_stream(
         &mut self,
@@ -199,10 +207,11 @@ impl Tail {
         generation: u64,
         delivery: &Delivery,
         available_at: Time,
+        is_replaced: bool,
     ) {
         // Other timers wake a daemon without a working ring.
-        if context.now - available_at < context.get_recovery_delay() || !delivery.has_seen_quorum || delivery.has_failed
-        {
+        let is_silent = is_replaced || context.now - available_at >= context.get_recovery_delay();
+        if !is_silent || !delivery.has_seen_quorum || delivery.has_failed {
             self.current = None;
             return;
         }
@@ -214,13 +223,24 @@ impl Tail {
         self.current.iter_mut().for_each(|exchange| exchange.poll_requests(context));
     }
 
+    /// Returns whether the other survivors have had the time to supply the log that selects the clients which wait.
+    pub fn check_current_exchange(&self, context: &mut Context) -> bool {
+        self.current.as_ref().is_none_or(|exchange| exchange.check_completion(context))
+    }
+
     /// The clients wait one timeout for the next generation, and with `has_next_generation` one more for its cut.
     pub fn poll_ended_stream(&mut self, context: &mut Context, has_next_generation: bool) {
         let Some(ended) = &mut self.ended else { return };
         let timeout = context.get_duration(Timeouts::TAIL_WAIT).min(context.get_absence_limit());
         let (ended_at, lifetime) = (ended.ended_at, LOG_LIFETIME_FACTOR * context.get_absence_limit());
+        let pause = context.paused - std::mem::replace(&mut ended.paused, context.paused);
+        // A pause that begins after the last timeout extends nothing, which bounds the wait of a throttled process.
+        if pause >= context.get_recovery_delay() && context.get_real_time() < ended_at + 2 * timeout + pause {
+            ended.extended_until = context.now + context.get_recovery_delay();
+        }
+        let extended_until = ended.extended_until;
         let has_elapsed = |context: &mut Context, duration| {
-            context.check_deadline(context.now + (ended_at + duration - context.get_real_time()))
+            context.check_deadline(extended_until.max(context.now + (ended_at + duration - context.get_real_time())))
         };
         if !has_elapsed(context, 2 * timeout) {
             ended.exchange.poll_requests(context);

@@ -261,6 +261,7 @@ impl Lifecycle {
         }
         if let NodeState::Participating(participant) = &mut self.phase
             && participant.poll_replacement(context, self.available_at)
+            && self.clients.tail.check_current_exchange(context)
         {
             self.abandon_generation(context, NoticeReason::NoQuorum);
         }
@@ -300,7 +301,8 @@ impl Lifecycle {
         let tail = &mut self.clients.tail;
         let mut participant = None;
         if let NodeState::Participating(current) = &self.phase {
-            tail.poll_current_stream(context, current.generation, &current.delivery, self.available_at);
+            let is_replaced = current.replacement_survey.is_replaced(context.config.hosts.len());
+            tail.poll_current_stream(context, current.generation, &current.delivery, self.available_at, is_replaced);
             participant = Some(current);
         }
         let Some(generation) = tail.get_ended_generation() else { return };

@@ -1,6 +1,7 @@
 //! After the loss of the whole ring, the survivors deliver the same safe messages behind a marker. Bug 109.
 
 mod exchange;
+mod pauses;
 
 use std::ops::Range;
 

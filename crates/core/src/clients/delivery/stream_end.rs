@@ -22,9 +22,9 @@ impl Delivery {
     pub fn end_stream(&mut self, context: &mut Context, clients: &mut ClientTable, generation: u64, is_lost: bool) {
         let end = self.safe_payloads.describe_end(generation);
         if !self.is_intact() {
-            return clients.tail.replace_vote(context.output, TailVote::Abstention);
+            return clients.tail.replace_vote(TailVote::Abstention);
         } else if !is_lost {
-            return clients.tail.replace_vote(context.output, TailVote::StreamEnd(end));
+            return clients.tail.replace_vote(TailVote::StreamEnd(end));
         }
         let exchange = clients.tail.take_exchange(context, generation, self);
         match self.list_tail_recipients(context, clients, &exchange.log) {
@@ -32,7 +32,7 @@ impl Delivery {
                 let delivery = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
                 clients.tail.begin_vote(context, end, exchange, (recipients, delivery))
             }
-            Err(_) => clients.tail.replace_vote(context.output, TailVote::Abstention),
+            Err(_) => clients.tail.replace_vote(TailVote::Abstention),
         }
     }
 

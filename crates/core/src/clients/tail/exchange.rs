@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::log::{TailLog, can_supply};
 use crate::Time;
@@ -30,7 +31,7 @@ pub(crate) struct LogExchange {
     round_at: Time,
     /// The daemon that has sent the last page in this round, and when to ask it again.
     supplier: Option<(SocketAddr, Time)>,
-    /// When a page last extended `log`.
+    /// When the exchange began, or a page last extended `log`.
     pub progress_at: Time,
 }
 
@@ -49,9 +50,13 @@ impl RecentRequesters {
     }
 }
 
+fn get_round_interval(context: &Context) -> Duration {
+    context.get_duration(Timeouts::TAIL_EXCHANGE_INTERVAL).min(context.get_absence_limit() / 16)
+}
+
 impl LogExchange {
-    pub fn new(generation: u64, log: TailLog, peers: Option<Vec<SocketAddr>>) -> Self {
-        let (round_at, progress_at) = (Time(0), Time(0));
+    pub fn new(now: Time, generation: u64, log: TailLog, peers: Option<Vec<SocketAddr>>) -> Self {
+        let (round_at, progress_at) = (Time(0), now);
         Self { generation, log, peers, peer_index: 0, referrals: Vec::new(), round_at, supplier: None, progress_at }
     }
 
@@ -95,9 +100,18 @@ impl LogExchange {
         self.round_at <= now
     }
 
+    /// Returns whether `log` has all of the cut, or has stopped growing. Without a known cut, there may be no other survivor,
+    /// so the timeout is one round for the peers and one for their referrals.
+    pub(super) fn check_completion(&self, context: &mut Context) -> bool {
+        let has_cut = self.log.summary.cut.is_some();
+        let timeout = if has_cut { context.get_recovery_delay() } else { 2 * get_round_interval(context) };
+        !self.is_enabled()
+            || self.log.find_deliverable_cut().is_some()
+            || context.check_deadline(self.progress_at + timeout)
+    }
+
     pub(super) fn poll_requests(&mut self, context: &mut Context) {
-        let interval = context.get_duration(Timeouts::TAIL_EXCHANGE_INTERVAL).min(context.get_absence_limit() / 16);
-        let is_new_round = context.check_interval(&mut self.round_at, interval);
+        let is_new_round = context.check_interval(&mut self.round_at, get_round_interval(context));
         let Some(peers) = &self.peers else { return };
         let mut destinations = Vec::new();
         if let Some((supplier, request_at)) = &mut self.supplier

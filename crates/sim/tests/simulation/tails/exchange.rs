@@ -6,7 +6,7 @@ use super::*;
 
 impl Setup {
     /// Sends a safe message from leaf 0, whose release the leaves at `indexes` do not get.
-    fn send_message_without_release(&mut self, indexes: Range<usize>) {
+    pub(super) fn send_message_without_release(&mut self, indexes: Range<usize>) {
         let acknowledgement_loss = self.block_acknowledgements(1..2);
         self.send_message(0, "g0");
         self.block_streams(indexes);
