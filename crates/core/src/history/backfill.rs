@@ -23,6 +23,8 @@ pub(super) struct Backfill {
     start_position: u64,
     pass_at: Time,
     pass_count: usize,
+    /// When a pass last reached the end of the shard.
+    completed_at: Option<Time>,
     expires_at: Time,
 }
 
@@ -31,12 +33,18 @@ impl Backfill {
     pub fn new(context: &Context, slot: Slot, position: u64, previous: Option<Self>) -> Self {
         let start_position = previous.map_or(position, |previous| previous.start_position);
         let expires_at = context.now + 2 * context.get_absence_limit();
-        Self { slot, start_position, pass_at: context.now, pass_count: slot.into(), expires_at }
+        Self { slot, start_position, pass_at: context.now, pass_count: slot.into(), completed_at: None, expires_at }
     }
 
-    /// Asks `member` for the first gap after `position`.
+    /// Whether the shard can lack a message that has been ordered for `HISTORY_LOSS_WAIT`, because no pass has ended since.
+    pub fn is_pending(&self, context: &Context) -> bool {
+        let max_age = 4 * context.get_duration(Timeouts::HISTORY_BACKFILL_INTERVAL);
+        self.completed_at.is_none_or(|time| context.now - time > max_age)
+    }
+
+    /// Asks `member` for the first gap after `position`, or else ends the pass.
     fn request_gap(
-        &self,
+        &mut self,
         context: &mut Context,
         store: &HistoryStore,
         outbox: &mut Outbox,
@@ -45,6 +53,8 @@ impl Backfill {
         let rest = Span { after: position.max(store.expired_position), through: u64::MAX };
         if let Some(span) = store.find_gap(Shard::Holder(self.slot), rest) {
             outbox.send_message(context, member, HistoryMessage::PositionRequest { slot: self.slot, span });
+        } else {
+            self.completed_at = Some(context.now);
         }
     }
 
@@ -67,7 +77,7 @@ impl Backfill {
 
     /// Stores the messages of `page` whose payloads this daemon has, and continues the pass.
     pub fn handle_page(
-        &self,
+        &mut self,
         context: &mut Context,
         environment: &Environment,
         store: &mut HistoryStore,

@@ -21,6 +21,10 @@ pub(super) struct Source {
     pub inventory: Inventory,
     /// An upper bound of the path's round trip.
     pub round_trip: Duration,
+    /// Whether it can have messages that its inventory does not list yet.
+    has_pending_backfill: bool,
+    /// The other daemons whose offers it has recently received.
+    pub other_sender_count: usize,
 }
 
 /// A daemon that has not.
@@ -64,7 +68,11 @@ impl Directory {
         };
         let stored =
             Inventory { daemons: Vec::new(), spans: inventory.spans.clone(), sources: Vec::new(), ..*inventory };
-        self.sources.insert(address, Source { inventory: stored, round_trip });
+        let has_pending_backfill = inventory.sources.contains(&address);
+        let is_other = |sender: &&SocketAddr| ![address, context.config.address].contains(sender);
+        let other_sender_count = inventory.sources.iter().filter(is_other).count();
+        self.sources
+            .insert(address, Source { inventory: stored, round_trip, has_pending_backfill, other_sender_count });
         let daemons = if self.includes_leaves && !self.has_daemon_list { &inventory.daemons[..] } else { &[] };
         // The attempts start again, because the listed daemons have had none.
         if !daemons.is_empty() {
@@ -92,9 +100,11 @@ impl Directory {
         position < expiring_position
     }
 
-    /// Whether every daemon that can store a span has answered.
+    /// Whether every daemon that can store a span has answered with all of its spans.
     pub fn is_complete(&self) -> bool {
-        self.has_daemon_list && self.candidates.is_empty()
+        self.has_daemon_list
+            && self.candidates.is_empty()
+            && !self.sources.values().any(|source| source.has_pending_backfill)
     }
 
     /// Sends the requests that are due, and returns whether the survey has ended. Later answers still count.
@@ -136,11 +146,19 @@ impl Directory {
 
     /// Returns a position before which the messages have expired or soon will, or else the generation's first.
     pub fn find_limit_position(&self, context: &Context) -> u64 {
-        self.find_expiring_position().max(self.find_expired_position()).max(context.config.initial_counter)
+        self.find_expiring_position().max(self.find_discarded_position()).max(context.config.initial_counter)
     }
 
     pub fn find_expiring_position(&self) -> u64 {
         self.sources.values().map(|source| source.inventory.expiring_position).max().unwrap_or(0)
+    }
+
+    /// Like [`Self::find_expired_position`], but from the sources that accept copies, if any does. A daemon with a
+    /// disabled history states its latest position, which is no evidence that the other copies have expired.
+    pub fn find_discarded_position(&self) -> u64 {
+        let inventories = self.sources.values().map(|source| &source.inventory);
+        let positions = inventories.filter(|each| each.free_bytes.is_some()).map(|each| each.expired_position);
+        positions.max().unwrap_or_else(|| self.find_expired_position())
     }
 
     pub fn find_expired_position(&self) -> u64 {

@@ -102,13 +102,17 @@ impl History {
         // A `leaf_only` daemon is a replica only if no other one can be, so no other one could take the copy.
         let is_excluded = context.config.tuning.is_leaf_only && environment.sequencer.is_none();
         let accepts_offers = !environment.is_stopping && !is_excluded && store.is_enabled();
+        let mut sources = self.downloads.list_sources(context);
+        if store.backfill.is_some_and(|backfill| backfill.is_pending(context)) {
+            sources.push(context.config.address);
+        }
         Box::new(Inventory {
             spans: store.list_spans(),
             expired_position: store.expired_position,
             expiring_position: store.find_expiring_position(context),
             free_bytes: accepts_offers.then(|| store.get_free_bytes() as u64),
             uptime: context.now - self.started_at,
-            sources: self.downloads.list_sources(context),
+            sources,
             daemons: Vec::new(),
         })
     }
@@ -170,8 +174,9 @@ impl History {
                 }
             }
             HistoryMessage::Positions(page) => {
-                if let Some(backfill) = store.backfill {
+                if let Some(mut backfill) = store.backfill {
                     backfill.handle_page(context, environment, store, &mut self.outbox, (source, page));
+                    store.backfill = Some(backfill);
                 }
             }
         }

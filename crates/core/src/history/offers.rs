@@ -76,6 +76,8 @@ struct Pass {
     progress_at: Time,
     /// The counter `history_sent_bytes` at that time.
     sent_bytes: u64,
+    /// Whether a target has read nothing from this daemon while it had other senders, which share its window.
+    avoids_busy_targets: bool,
 }
 
 #[derive(Default)]
@@ -180,7 +182,8 @@ impl Pass {
             // Another holder that has begun to fill this daemon will also offer it the rest.
             let has_other_sender = count_related_shards(inventory, &holders, ALL_POSITIONS) > 0;
             let lacks_space = !has_space_for(inventory, segment);
-            (count_related(source), lacks_space, has_other_sender, !is_preferred, age_rank, tie_breaker)
+            let sender_count = if self.avoids_busy_targets { source.other_sender_count } else { 0 };
+            (count_related(source), lacks_space, sender_count, has_other_sender, !is_preferred, age_rank, tie_breaker)
         };
         let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent() || environment.is_member(address));
         targets
@@ -193,16 +196,22 @@ impl Pass {
     /// Closes the offers that are complete or have failed. Their segments are examined again.
     fn close_offers(&mut self, context: &mut Context, store: &HistoryStore) {
         let timeout = context.get_duration(Timeouts::HISTORY_OFFER_TIMEOUT);
+        let is_stalled = self.is_urgent() && context.now - self.progress_at > timeout;
         for offer in std::mem::take(&mut self.offers) {
             let OpenOffer { target, shard, span, heard_at, is_unowned, .. } = offer;
-            let inventory = self.directory.sources.get(&target).map(|source| &source.inventory);
+            let source = self.directory.sources.get(&target);
+            let inventory = source.map(|source| &source.inventory);
+            let is_starved = is_stalled && is_unowned && source.is_some_and(|source| source.other_sender_count > 0);
             match (inventory, find_segment(store, shard, span).filter(|segment| segment.span.covers(span))) {
                 (_, None) => {}
                 (Some(inventory), _) if has_span(inventory, shard, span) => self.progress_at = context.now,
                 (Some(inventory), Some(segment)) if !can_keep(inventory, store, segment) => {}
                 (Some(_), _) if !context.check_deadline(heard_at + timeout) => {
-                    self.offers.push(offer);
-                    continue;
+                    if !is_starved {
+                        self.offers.push(offer);
+                        continue;
+                    }
+                    (self.avoids_busy_targets, self.progress_at) = (true, context.now);
                 }
                 _ => {
                     self.directory.remove_source(context.now, target);
@@ -337,6 +346,7 @@ impl Offers {
                 started_at: context.now,
                 progress_at: context.now,
                 sent_bytes: 0,
+                avoids_busy_targets: false,
             })
         });
     }

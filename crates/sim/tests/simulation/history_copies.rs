@@ -7,7 +7,8 @@ use ordercast_wire::request::Service;
 use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
 
 use crate::support::{
-    MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers, has_all_replicas,
+    MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, disable_followers,
+    has_all_replicas,
 };
 
 const PAYLOAD_BYTES: usize = 10_000;
@@ -263,4 +264,28 @@ fn history_of_one_busy_sender_uses_the_space_of_all_followers() {
     parameters.settings.commit_copies = 3;
     (parameters.tuning.replica_count, parameters.tuning.history_bytes) = (Some(12), 4 << 20);
     FilledCluster::start_cluster(parameters, 500).finish_with_complete_replay();
+}
+
+/// Bug 4362. Every stopping follower prefers the restarted leaf, whose one window the loss keeps small.
+#[test]
+fn concurrent_stops_keep_the_history_under_loss() {
+    let mut parameters = build_ring_parameters(15, 3);
+    parameters.tuning.replica_count = Some(9);
+    let mut cluster = FilledCluster::start_cluster(parameters, 0);
+    let (simulation, roles) = (&mut cluster.simulation, [Role::RingMember, Role::Replica, Role::Leaf]);
+    let [members, followers, leaves] = roles.map(|role| simulation.cluster.list_hosts_with_role(role));
+    for &host in members.iter().chain(&leaves) {
+        let sender = simulation.cluster.connect_client(host, "origin").unwrap();
+        for _ in 0..300 {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g"], PAYLOAD_BYTES));
+            simulation.run_for(MILLISECOND);
+            cluster.message_count += 1;
+        }
+    }
+    simulation.run_for(SECOND);
+    cluster.restart_daemons(&leaves[1..2]);
+    let loss = cluster.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("History"), 0.05));
+    cluster.restart_daemons(&followers);
+    cluster.simulation.cluster.heal_fault(loss);
+    cluster.finish_with_complete_replay();
 }

@@ -61,6 +61,7 @@ pub(crate) struct Inventory {
     pub free_bytes: Option<u64>,
     pub uptime: Duration,
     /// The daemons whose offers it has recently received. They may have left the generation.
+    /// It also lists itself while its backfill is pending, so `spans` can be incomplete.
     pub sources: Vec<SocketAddr>,
     /// From a replica, on request: every admitted daemon, and whether that is active.
     pub daemons: Vec<(SocketAddr, bool)>,

@@ -182,7 +182,7 @@ impl Replay {
         let failure = Failure::new(context, self.failure, Evidence { is_conclusive, ..evidence });
         let [interval, loss_wait] =
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
-        let is_final = match has_expired && !self.is_from_oldest {
+        let is_final = match self.span.after < directory.find_discarded_position() && !self.is_from_oldest {
             true => failure.is_confirmed(directory, interval) || failure.has_lasted(directory, loss_wait),
             false => failure.is_confirmed(directory, loss_wait),
         };

@@ -1,6 +1,6 @@
 //! When a replay may report a gap, or start after the oldest stored message.
 
-use ordercast_sim::HostSet;
+use ordercast_sim::{FaultId, HostSet};
 
 use super::*;
 
@@ -65,22 +65,71 @@ fn replay_waits_beyond_removal_timeout_for_admitted_holders() {
     cluster.simulation.finish_run();
 }
 
+/// Pauses the followers, and returns a fault that keeps the ring members' positions from them.
+fn suspend_followers_without_backfill(cluster: &mut HistoryCluster) -> FaultId {
+    let (followers, members) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::RingMember));
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
+    let rule = LinkRule { sources: HostSet::Only(members), ..rule };
+    let loss = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    suspend_followers(cluster, Fault::Pause, 600 * MILLISECOND);
+    loss
+}
+
 /// Bug 4100. The former holders answer at once after their pause, but lack their last messages until the backfill.
 #[test]
 fn search_waits_for_the_backfill_of_former_holders() {
     let mut cluster = HistoryCluster::start_default(build_follower_parameters());
-    let (followers, members) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::RingMember));
     let leaf = cluster.list_hosts(Role::Leaf)[0];
-    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
-    let rule = LinkRule { sources: HostSet::Only(members), ..rule };
-    let loss = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
-    suspend_followers(&mut cluster, Fault::Pause, 600 * MILLISECOND);
+    let loss = suspend_followers_without_backfill(&mut cluster);
     let replay = cluster.start_replay(leaf, None, ALL_GROUPS);
     cluster.simulation.run_for(300 * MILLISECOND);
     cluster.simulation.cluster.heal_fault(loss);
     let result = cluster.wait_for_results(&[replay])[0];
     assert!(result.gap.is_none() && result.start_position <= cluster.cursor, "{result:?}");
     cluster.simulation.finish_run();
+}
+
+/// Starts a replay from the oldest position and one from the cursor, and heals `fault` after `duration`.
+fn assert_replays_outlast_fault(mut cluster: HistoryCluster, host: HostIndex, fault: FaultId, duration: Duration) {
+    let replays = [None, Some(cluster.cursor)].map(|after| cluster.start_replay(host, after, ALL_GROUPS));
+    cluster.simulation.run_for(duration);
+    cluster.simulation.cluster.heal_fault(fault);
+    for result in cluster.wait_for_results(&replays) {
+        assert!(result.gap.is_none() && result.start_position <= cluster.cursor, "{result:?}");
+    }
+    cluster.simulation.finish_run();
+}
+
+/// Bug 4360. The former holders answer every survey, but get no positions from the ring members.
+#[test]
+fn pending_backfill_prevents_a_verdict() {
+    for protocol_version in [8, 9] {
+        let mut parameters = build_follower_parameters();
+        parameters.settings.protocol_version = protocol_version;
+        let mut cluster = HistoryCluster::start_default(parameters);
+        let leaf = cluster.list_hosts(Role::Leaf)[0];
+        let loss = suspend_followers_without_backfill(&mut cluster);
+        assert_replays_outlast_fault(cluster, leaf, loss, 5 * SECOND);
+    }
+}
+
+/// Bug 4361.
+#[test]
+fn replay_waits_for_holders_beside_a_member_without_history() {
+    let mut simulation = Simulation::new(build_follower_parameters());
+    simulation.cluster.get_config_mut(0).tuning.history_bytes = 0;
+    simulation.start_cluster(18);
+    simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+    simulation.run_for(SECOND);
+    let cursor = simulation.cluster.get_status(0).position;
+    simulation.start_workload(WorkloadParameters::new(36));
+    simulation.run_for(500 * MILLISECOND);
+    simulation.get_workload_mut().mean_interval *= 10;
+    let mut cluster = HistoryCluster { simulation, cursor, reader_count: 0 };
+    assert!(cluster.list_hosts(Role::RingMember).contains(&0));
+    let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
+    let loss = cluster.simulation.cluster.inject_fault(build_inbound_fault(&followers, Impairment::Loss(1.0)));
+    assert_replays_outlast_fault(cluster, leaf, loss, 3 * SECOND);
 }
 
 /// Bug 3301. The replays whose cursors have not expired continue.
@@ -107,4 +156,32 @@ fn expired_replays_fail_together() {
         assert!(cluster.wait_for_results(&recent).iter().all(|result| result.gap.is_none()));
         cluster.simulation.finish_run();
     }
+}
+
+/// Bug 4363, which is open. The members exit with the only positions of the paused holders' last payloads.
+#[test]
+#[should_panic(expected = "gap: Some(Lost)")]
+fn history_survives_a_restart_of_the_ring_during_a_pause_of_the_holders() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let (followers, members) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::RingMember));
+    // This keeps the backfill from running before the stops, as a longer pause would.
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("History"), Impairment::Loss(1.0));
+    let loss = cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    suspend_followers(&mut cluster, Fault::Pause, 600 * MILLISECOND);
+    members.iter().for_each(|&member| cluster.restart_gracefully(&[member]));
+    cluster.simulation.cluster.heal_fault(loss);
+    cluster.assert_complete_history(members[0]);
+    cluster.simulation.finish_run();
+}
+
+/// Bug 4400, which is open. The former holders' payloads and the members' positions expire before the history does.
+#[test]
+#[should_panic(expected = "gap: Some(Lost)")]
+fn history_survives_a_long_partition_between_former_holders_and_the_ring() {
+    let mut cluster = HistoryCluster::start_default(build_follower_parameters());
+    let loss = suspend_followers_without_backfill(&mut cluster);
+    cluster.simulation.run_for(25 * SECOND);
+    cluster.simulation.cluster.heal_fault(loss);
+    cluster.assert_complete_history(0);
+    cluster.simulation.finish_run();
 }
