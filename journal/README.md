@@ -100,6 +100,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Memory that clients make a daemon hold](client-memory.md)
 - [Giving a slow reader its notice](client-notice.md)
 - [A client's backlog at its notice](backlog-at-the-notice.md)
+- [The receive window](receive-window.md)
 - [`close` waits for the confirmation of the accepted sends](close-waits-for-confirmation.md)
 - [When a client reports a silent daemon](silent-daemon.md)
 - [Connections across `fork`](forked-clients.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-40,000 seeds missed every bug of the history that testers then found on real processes. The checker excused each gap of a run with a low retention, or whose faults had `commit_copies` hosts in total.
+40,000 seeds missed every bug of the history that independent tests then found on real processes. The checker excused each gap of a run with a low retention, or whose faults had `commit_copies` hosts in total.
 No run varied the history's limits or came near its rates, and no client answered its messages. [The simulator's page](../docs/internals/simulator.md) describes the generator and the rules that replace this.
 
 ## Decisions

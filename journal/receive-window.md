@@ -26,4 +26,19 @@ That design had a window of half the receive limit, within the libraries' unchan
 - Rust and C take an OUTCOME in order with the events, so a replay that precedes it counts against their read-ahead, on both transports.
 - In a stop, the window ends, so a waiting call can still fail with `ReceiveBufferFull`.
 
-**Wrong guess.** The first test flushed once for each job, with 6 MB of jobs. The larger buffer alone would have passed it. It now has twice the library's bound, and 50 flushes at the first job.
+## Timings
+
+The libraries' measuring clients ran with the dev profile on 4 cores, at a load average of about 115. Each cell has the milliseconds before and after the change, from one run. Python's are medians of 7, whose ranges overlap.
+The noise exceeds the differences, so the table rules out only a large cost. C was not timed.
+
+| Library | Receive 100,000 x 1 B | Receive 40 x 1 MiB | Send 50,000 x 1 B |
+| --- | --- | --- | --- |
+| Python | 252 / 293 | 86 / 72 | 591 / 463 |
+| Go | 60 / 55 | 20 / 37 | 192 / 243 |
+| Java | 29 / 22 | 67 / 70 | 689 / 546 |
+| TypeScript | 220 / 164 | 49 / 60 | 445 / 512 |
+| Rust (400,000 and 60 messages) | 174 / 197 | 57 / 33 | not timed |
+
+## Wrong guess
+
+The first test flushed once for each job, with 6 MB of jobs. The larger buffer alone would have passed it. It now has twice the library's bound, and 50 flushes at the first job.

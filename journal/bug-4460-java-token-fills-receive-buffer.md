@@ -1,0 +1,9 @@
+# 4460: in Java, repeated calls of `getFencingToken` behind a burst make a request fail (open)
+
+**Found by** a second independent test of the fixes (a model). It does not occur at 19671fec.
+
+**Symptom.** 10 MB of messages waited for a leader, which checked its token 300 times without receiving. Its next `send` and `flush` failed with `ReceiveBufferFullException`. No message was lost. With one check, both succeeded.
+
+**Probable cause.** Since the [fix of 4022](bug-4022-token-outlasts-daemon.md), `Channel.hasHangup` writes a FLUSH and polls the socket while the I/O thread does not read, so each check can read further ahead.
+
+**Test.** None in the repository.
