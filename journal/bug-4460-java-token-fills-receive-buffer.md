@@ -4,6 +4,6 @@
 
 **Symptom.** 10 MB of messages waited for a leader, which checked its token 300 times without receiving. Its next `send` and `flush` failed with `ReceiveBufferFullException`. No message was lost. With one check, both succeeded.
 
-**Probable cause.** Since the [fix of 4022](bug-4022-token-outlasts-daemon.md), `Channel.hasHangup` writes a FLUSH and polls the socket while the I/O thread does not read, so each check can read further ahead.
+**Cause.** Since the [fix of 4022](bug-4022-token-outlasts-daemon.md), `Channel.hasHangup` writes a FLUSH and polls the socket while the I/O thread does not read, so each check reads up to 96 KiB into the half of the limit that waiting calls need.
 
 **Test.** None in the repository.
