@@ -6,7 +6,7 @@
 
 **Fix.** A sender withdraws the offers of its last copies if nothing has been read for `HISTORY_OFFER_TIMEOUT`, and their target lists other senders. From then on it prefers the targets with the fewest senders. The withdrawal counts as progress, so a sender with only one target waits for its turn.
 
-**Not built.** Turns among the target's reads. One sender can take 12 of its 16 downloads, and all would still share one window.
+A read of the target that has timed out also goes last ([bug 4364](bug-4364-lossy-holder-slows-every-replay.md)). One sender can still take 12 of its 16 downloads, and all share one window.
 
 **Cost.** Such a stop can take its whole limit, twice `removal_timeout`, and can copy to a daemon that a rolling restart has yet to pass. A stop without a stall is unchanged.
 

@@ -30,6 +30,15 @@ struct PendingRequest {
     parts: Vec<Vec<u8>>,
 }
 
+/// What a read has received, and how long its path has delayed that.
+#[derive(Clone, Copy)]
+pub(super) struct PathSample {
+    pub source: SocketAddr,
+    pub byte_count: usize,
+    /// The sum of the timeouts, and of the round trips above the shortest. It excludes the waits in the source's queue.
+    pub delay: Duration,
+}
+
 pub(super) struct Read {
     pub source: SocketAddr,
     pub shard: Shard,
@@ -44,6 +53,12 @@ pub(super) struct Read {
     /// The encoded entries of all pages.
     pub entries: Vec<u8>,
     pending: Option<PendingRequest>,
+    /// The time of the last timeout.
+    timed_out_at: Time,
+    /// See [`PathSample::delay`]. It ends at the last page.
+    path_delay: Duration,
+    /// The duration of the timeouts since the last page, or since the source has acknowledged a queued request.
+    timeout_delay: Duration,
     timeout_count: u32,
     /// Extends the timeout while the source answers that the request is queued.
     overload_delay: Duration,
@@ -65,6 +80,9 @@ impl Read {
             end: PageEnd { position, skipped_bytes: 0, chain_sum: 0, last_message_position: None, queue_delay },
             entries: Vec::new(),
             pending: None,
+            timed_out_at: Time(0),
+            path_delay: Duration::ZERO,
+            timeout_delay: Duration::ZERO,
             timeout_count: 0,
             overload_delay: Duration::ZERO,
             missing_index: None,
@@ -81,6 +99,10 @@ impl Read {
         self.id == id && self.pending.is_some()
     }
 
+    pub fn get_path_sample(&self) -> PathSample {
+        PathSample { source: self.source, byte_count: self.entries.len(), delay: self.path_delay }
+    }
+
     pub fn has_timed_out(&self) -> bool {
         self.timeout_count > MAX_TIMEOUT_COUNT
     }
@@ -89,6 +111,7 @@ impl Read {
     pub fn extend_timeout(&mut self, context: &Context) {
         let delay = 2 * self.overload_delay + context.get_duration(Timeouts::HISTORY_READ_TIMEOUT);
         (self.timeout_count, self.overload_delay) = (0, delay.min(MAX_OVERLOAD_DELAY));
+        self.timeout_delay = Duration::ZERO;
     }
 
     /// Has the pending request repeated, because the source lacks the parts of its filter from `first_index` on. Without
@@ -129,6 +152,7 @@ impl Read {
         let round_trip = (context.now - request.sent_at).saturating_sub(end.queue_delay);
         self.round_trip = self.round_trip.min(round_trip);
         let delays = [round_trip - self.round_trip, end.queue_delay];
+        self.path_delay += delays[0] + std::mem::take(&mut self.timeout_delay);
         window.record_reply(context.now, request.sent_at, request.max_bytes, delays);
         if self.source != context.config.address {
             window.budget.spend_bytes(
@@ -151,6 +175,8 @@ impl Read {
             |request: &mut PendingRequest| context.check_deadline(request.loss_at.min(request.sent_at + timeout));
         if let Some(request) = self.pending.take_if(is_due) {
             self.timeout_count += 1;
+            self.timeout_delay += context.now - request.sent_at;
+            self.timed_out_at = context.now;
             self.has_failed |= self.has_timed_out();
             window.record_timeout(context.now, request.sent_at);
         }
@@ -176,7 +202,8 @@ impl Read {
     }
 }
 
-/// Sends the requests of `reads` that are due, and that the `window` allows.
+/// Sends the requests of `reads` that are due, and that the `window` allows. A read that has timed out goes last,
+/// so that it cannot occupy a window that its losses keep small.
 pub(super) fn poll_reads(
     context: &mut Context,
     outbox: &mut Outbox,
@@ -186,7 +213,8 @@ pub(super) fn poll_reads(
 ) {
     reads.iter_mut().for_each(|read| read.poll_timeout(context, window));
     let mut pending_bytes: usize = reads.iter().flat_map(|read| &read.pending).map(|request| request.max_bytes).sum();
-    for read in reads.iter_mut().filter(|read| read.pending.is_none() && !read.is_complete() && !read.has_failed) {
+    let needs_request = |read: &&mut Read| read.pending.is_none() && !read.is_complete() && !read.has_failed;
+    while let Some(read) = reads.iter_mut().filter(needs_request).min_by_key(|read| read.timed_out_at) {
         // A path that loses datagrams is more likely to pass a small page.
         let page_bytes = window.get_page_bytes() >> read.timeout_count.min(3);
         if pending_bytes + page_bytes > window.byte_count || !window.budget.check_availability(context) {

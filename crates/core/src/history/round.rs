@@ -11,7 +11,7 @@ use super::directory::Directory;
 use super::filters::FilterUpload;
 use super::matcher::NameKey;
 use super::outbox::Outbox;
-use super::reads::{Read, poll_reads};
+use super::reads::{PathSample, Read, poll_reads};
 use super::segment::{Entry, compute_link};
 use super::window::{Window, count_pages_in_flight};
 use crate::format::connection_record::MAX_PREFIXES_PER_CONNECTION;
@@ -19,6 +19,7 @@ use crate::format::datagram::Malformed;
 use crate::format::message_checksum::{is_message_checksum_valid, split_message_checksum};
 use crate::format::messages::history::{Filter, RequestId, SPREAD_READ_VERSION, Selection, Shard, Span, SpreadOptions};
 use crate::format::routing::Route;
+use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
 /// A round of more than one position is abandoned at this size.
@@ -27,6 +28,10 @@ const MAX_ROUND_BYTES: usize = 8 << 20;
 const MAX_REPEATED_FILTER_BYTES: usize = 32 << 10;
 /// The log's shard is read from this many daemons at once, unless this daemon has it.
 const LOG_SOURCE_COUNT: u64 = 4;
+/// A read is slow if its path has delayed it by this many times [`Timeouts::HISTORY_READ_TIMEOUT`], and by
+/// [`SLOW_DELAY_RATIO`] times as much for each byte as the path of another source.
+const SLOW_TIMEOUT_COUNT: u32 = 4;
+const SLOW_DELAY_RATIO: u128 = 8;
 
 pub(super) struct Message {
     pub position: u64,
@@ -56,6 +61,8 @@ pub(super) enum RoundError {
         refused_position: Option<u64>,
     },
     CorruptSource(SocketAddr),
+    /// The path from this source is much slower than that from another.
+    SlowSource(SocketAddr),
 }
 
 pub(super) struct Round {
@@ -64,6 +71,8 @@ pub(super) struct Round {
     upload: Option<FilterUpload>,
     /// Those that are not complete.
     pub reads: Vec<Read>,
+    /// Those of the complete reads.
+    path_samples: Vec<PathSample>,
     has_complete_directory: bool,
     chain_sum: u64,
     last_message_position: Option<u64>,
@@ -104,16 +113,19 @@ fn cover_span(
 }
 
 impl Round {
-    /// Unless `uses_expiring_spans`, it ignores what its sources are about to discard.
+    /// Unless `uses_expiring_spans`, it ignores what its sources are about to discard. It reads nothing from the
+    /// sources at `excluded_addresses`.
     pub fn new(
         context: &mut Context,
         directory: &Directory,
         outbox: &mut Outbox,
         (span, filter): (Span, Filter),
         uses_expiring_spans: bool,
+        excluded_addresses: &[SocketAddr],
     ) -> Self {
         let mut spans_by_shard = BTreeMap::<Shard, Vec<_>>::new();
-        for (&address, source) in &directory.sources {
+        for (&address, source) in directory.sources.iter().filter(|(address, _)| !excluded_addresses.contains(address))
+        {
             let min_position = if uses_expiring_spans { 0 } else { source.inventory.expiring_position };
             for &(shard, stored) in &source.inventory.spans {
                 let stored = Span { after: stored.after.max(min_position), ..stored };
@@ -166,7 +178,16 @@ impl Round {
         context.random.shuffle(&mut reads);
         let messages = Messages { span, index: Vec::new(), frames: Vec::new() };
         let has_complete_directory = directory.is_complete();
-        Self { selection, upload, reads, has_complete_directory, chain_sum: 0, last_message_position: None, messages }
+        Self {
+            selection,
+            upload,
+            reads,
+            path_samples: Vec::new(),
+            has_complete_directory,
+            chain_sum: 0,
+            last_message_position: None,
+            messages,
+        }
     }
 
     pub fn get_span(&self) -> Span {
@@ -183,6 +204,7 @@ impl Round {
     }
 
     fn add_messages(&mut self, read: &Read) -> Result<(), Malformed> {
+        self.path_samples.push(read.get_path_sample());
         self.chain_sum = self.chain_sum.wrapping_add(read.end.chain_sum);
         if read.span.through == self.get_span().through {
             self.last_message_position = self.last_message_position.max(read.end.last_message_position);
@@ -201,6 +223,22 @@ impl Round {
             index.push(Message { position, name_key, frame: start..frames.len() });
             Ok(())
         })
+    }
+
+    /// Returns the source of an incomplete read that is slow. A read with under half of its bytes is no reference.
+    pub fn find_slow_source(&self, context: &Context) -> Option<SocketAddr> {
+        let min_delay = SLOW_TIMEOUT_COUNT * context.get_duration(Timeouts::HISTORY_READ_TIMEOUT);
+        let samples = self.reads.iter().map(Read::get_path_sample);
+        let has_faster_reference = |sample: &PathSample| {
+            samples.clone().chain(self.path_samples.iter().copied()).any(|reference| {
+                reference.source != sample.source
+                    && 2 * reference.byte_count >= sample.byte_count
+                    && sample.delay.as_nanos() * reference.byte_count as u128
+                        > SLOW_DELAY_RATIO * reference.delay.as_nanos() * sample.byte_count as u128
+            })
+        };
+        let mut candidates = samples.clone().filter(|sample| sample.delay >= min_delay && sample.byte_count > 0);
+        candidates.find(has_faster_reference).map(|sample| sample.source)
     }
 
     /// Returns the result once the round has ended.

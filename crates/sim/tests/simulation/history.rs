@@ -1,6 +1,7 @@
 //! The history and its replay. Each run's final check requires that a replay has exactly the messages of the live order.
 
 mod bandwidth;
+mod impaired_sources;
 mod verdicts;
 
 use std::time::Duration;

@@ -187,13 +187,6 @@ fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
     }
 }
 
-/// Bug 2470. Two daemons each have two long replays at different positions.
-#[test]
-#[should_panic(expected = "timed out waiting until every request is ordered")]
-fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
-    run_seed(7_300_005_270, TraceLevel::Off);
-}
-
 /// Bug 2481. A daemon with a slow CPU is suspended, and then stopped.
 #[test]
 #[should_panic(expected = "but its daemon returned within removal_timeout")]

@@ -123,3 +123,9 @@ fn seed_with_a_slow_upstream_evicts_no_prefix_subscriber() {
 fn requests_are_ordered_soon_after_a_slow_link_and_a_slow_token() {
     run_seeds([8_400_001_462]);
 }
+
+/// This seed has shown bug 2470, which is open, with an earlier timing of replays.
+#[test]
+fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
+    run_seeds([7_300_005_270]);
+}

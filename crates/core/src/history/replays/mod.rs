@@ -4,6 +4,7 @@
 mod failure;
 mod oldest;
 mod replay;
+mod slow_sources;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -22,6 +23,7 @@ use crate::{ClientKey, Output, Time};
 use failure::Evidence;
 use oldest::OldestSearch;
 use replay::Replay;
+use slow_sources::SlowSources;
 
 /// The rate at which one daemon reads from the others.
 const BYTES_PER_SECOND: u64 = 128 << 20;
@@ -66,6 +68,7 @@ pub(crate) struct Replays {
     directory: Directory,
     /// Whether a failure has removed a source since the last result. A new survey would add it again.
     has_failed_source: bool,
+    slow_sources: SlowSources,
     window: Window,
     round: Option<(Round, Purpose)>,
     round_number: u64,
@@ -86,6 +89,7 @@ impl Default for Replays {
             replays: BTreeMap::new(),
             directory: Directory::default(),
             has_failed_source: false,
+            slow_sources: SlowSources::default(),
             window: Window::new(BYTES_PER_SECOND),
             round: None,
             round_number: 0,
@@ -207,7 +211,10 @@ impl Replays {
             self.start_round(context, environment, outbox);
         }
         if let Some((round, _)) = &mut self.round
-            && let Some(result) = round.poll_reads(context, outbox, &mut self.window)
+            && let Some(result) = round.poll_reads(context, outbox, &mut self.window).or_else(|| {
+                let address = self.slow_sources.can_exclude_source().then(|| round.find_slow_source(context))??;
+                Some(Err(RoundError::SlowSource(address)))
+            })
             && let Some((round, purpose)) = self.round.take()
         {
             self.finish_round(context, environment, (round.get_span(), purpose), result);
@@ -270,6 +277,7 @@ impl Replays {
         let Some(leader) = self.select_leader(context) else {
             if self.replays.is_empty() {
                 (self.messages, self.search, self.has_failed_source) = (None, None, false);
+                self.slow_sources = SlowSources::default();
             }
             return;
         };
@@ -307,7 +315,9 @@ impl Replays {
             }
         }
         filter.normalize_targets();
-        self.round = Some((Round::new(context, &self.directory, outbox, (span, filter), true), Purpose::Pages(leader)));
+        let excluded_addresses = &self.slow_sources.excluded_addresses;
+        let round = Round::new(context, &self.directory, outbox, (span, filter), true, excluded_addresses);
+        self.round = Some((round, Purpose::Pages(leader)));
     }
 
     fn continue_search(
@@ -331,7 +341,7 @@ impl Replays {
                 );
             }
         }
-        let create_round = |span| Round::new(context, &self.directory, outbox, (span, Filter::default()), false);
+        let create_round = |span| Round::new(context, &self.directory, outbox, (span, Filter::default()), false, &[]);
         self.round = next_span.map(create_round).map(|round| (round, Purpose::Search));
         if self.round.is_none() {
             (self.search, self.has_results, self.has_failed_source) = (None, true, false);
@@ -346,6 +356,9 @@ impl Replays {
         result: Result<Messages, RoundError>,
     ) {
         self.has_results = true;
+        if matches!(purpose, Purpose::Pages(_)) && self.slow_sources.record_result(context, &result) {
+            return;
+        }
         self.has_failed_source = matches!(result, Err(RoundError::SourceFailure { .. } | RoundError::CorruptSource(_)));
         let round_number = self.round_number;
         let participants = self.replays.iter_mut().filter(|(_, replay)| replay.round_number == round_number);
@@ -356,6 +369,7 @@ impl Replays {
                 }
             }
             (Err(RoundError::CorruptSource(address)), _) => _ = self.directory.sources.remove(&address),
+            (Err(RoundError::SlowSource(_)), _) => {}
             (Ok(_), Purpose::Search) => self.search.iter_mut().for_each(|each| each.record_success(span)),
             (Err(error), Purpose::Search) => {
                 let is_conclusive = matches!(error, RoundError::Incomplete { is_conclusive: true });
