@@ -1,4 +1,4 @@
-# 4480, 4481, 4482, 4483: a client that waits at its receive window gets `slow_reader` (open)
+# 4480, 4481, 4482, 4483, 4484: a client that waits at its receive window gets `slow_reader` or an error (open)
 
 **Found by** an independent test of the [receive window](receive-window.md) (a model), with the Python library on the socket transport.
 
@@ -8,7 +8,13 @@
 | 4481 | A worker replays 40 MB at 5 MB/s, while its group has 2 MB/s, and calls `flush` once. It gets `slow_reader` about 3 s later | The same, after `ReceiveBufferFull`. With 60 MB at 12 MB/s and a group of 3 MB/s, it keeps its connection, which it now loses |
 | 4482 | A worker with a receive limit of 512 KiB flushes after a replayed message of 1 MB, as in [4260](bug-4260-flush-in-replay-evicts-reader-of-large-messages.md) | `flush` fails with `ReceiveBufferFull` |
 | 4483 | Three members send to their group, and receive only after `ReceiveBufferFull`. All get `slow_reader`. This is a stated cost of the window | They keep their connections |
+| 4484 | A resuming worker flushes after each job of a replay of 45 MB, and its daemon restarts twice, ten jobs apart. It gets `ReceiveBufferFull` | It gets that error at the first job |
 
-**Cause.** Not traced.
+**Causes, by reading.**
 
-**Tests.** `tests/open_bugs/` has expected failures for 4480, 4481 and 4482. 4483 has none.
+- 4481: the flush waits behind the SUBSCRIBE while the window stalls the replay. At `BLOCKING_STALL_TIMEOUT` the join is ordered early, so all live events are held behind the replay, and count against the limit.
+- 4482: the join view is held in the same way, so `is_over_limit` does not excuse the one large event.
+- 4480, 4483: the window is suspended only above half a limit of the client's own deferred messages. Those that a replay holds do not count, and others' messages can reach the limit first.
+- 4484: each connection gets a whole window, although the library still holds the events of the previous one.
+
+**Tests.** `tests/open_bugs/` has expected failures for 4480, 4481 and 4482. 4483 and 4484 have none.

@@ -24,6 +24,7 @@ That design had a window of half the receive limit, within the libraries' unchan
 - A program that receives other clients' messages only after `ReceiveBufferFull` no longer gets that error. It is a slow reader, as it always was with shared memory.
 - A burst that exceeds the window and the limit together gives `slow_reader`. With `resume`, nothing is lost.
 - Rust and C take an OUTCOME in order with the events, so a replay that precedes it counts against their read-ahead, on both transports.
+- A `flush` in a long replay can [evict a fast reader](bug-4480-receive-window-evicts-readers.md).
 - In a stop, the window ends, so a waiting call can still fail with `ReceiveBufferFull`.
 
 ## Timings
