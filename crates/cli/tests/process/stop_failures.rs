@@ -90,6 +90,8 @@ fn start_stop_with_backlog(reader_index: usize) -> (TestCluster, Connection, Pro
     sender.flush(Some(TIMEOUT)).unwrap();
     let command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
     assert!(matches!(sender.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
+    // The daemon answers this only after it has written the other notices, which include the command's.
+    cluster.query_status(0).unwrap();
     (cluster, reader, command)
 }
 

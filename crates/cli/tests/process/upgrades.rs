@@ -165,3 +165,21 @@ fn restart_of_all_daemons_keeps_the_version() {
     assert_eq!(cluster.query_metrics(0).protocol_version, 8);
     assert_eq!(TestCluster::start(1, &[]).query_metrics(0).protocol_version, 9);
 }
+
+/// Bug 4463: the last poll of a stopped daemon recorded the version that it proposes.
+#[test]
+fn graceful_stops_of_all_daemons_keep_the_highest_version() {
+    let mut cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.run_command(index, &["wait"], b"");
+        cluster.stop_daemon(index);
+        assert!(!cluster.get_socket_path(index).with_extension("sock.version").exists(), "daemon at index {index}");
+        cluster.restart_daemon(index).unwrap();
+    }
+    (0..3).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));
+    cluster.run_command(0, &["stop", "--cluster"], b"");
+    (0..3).for_each(|index| _ = cluster.wait_for_exit(index, TIMEOUT).unwrap());
+    (0..3).for_each(|index| cluster.restart_daemon(index).unwrap());
+    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
+    assert_eq!(cluster.query_metrics(0).protocol_version, 9);
+}

@@ -181,7 +181,7 @@ impl Node {
         self.set_time(now);
         let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
-        if self.lifecycle.is_available {
+        if self.lifecycle.get_participant().is_some_and(|participant| participant.has_quorum()) {
             self.config.tuning.last_protocol_version = self.config.settings.protocol_version;
         }
         self.deferral = InputDeferral {
