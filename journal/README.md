@@ -158,6 +158,7 @@ Each is of the build that it names. [Performance](../docs/performance.md) has th
 - [The new data path on 400 separate hosts](first-run-of-the-new-data-path.md)
 - [What a batch and a byte cost on the test hosts](cost-of-a-batch.md)
 - [The cost of the fixes in protocol version 8](cost-of-protocol-version-8.md)
+- [What the fixes of protocol version 9 cost](cost-of-protocol-version-9.md)
 - [The cost of the fixes since 1f108d6](cost-of-protocol-version-7.md)
 - [Several hosts](several-hosts.md)
 - [One machine, after replicas and the restore checks](one-machine.md)

@@ -1,9 +1,11 @@
-# 4463: a graceful stop records version 8 in a cluster of version 9 (open)
+# 4463: a graceful stop recorded version 8 in a cluster of version 9
 
 **Found by** a second independent test of the fixes (a model). The [fix of 4320](bug-4320-restart-raises-version.md) had caused it.
 
-**Symptom.** No host had `protocol_version`. All got SIGTERM in turn, and started again. The next generation had version 8, and so lacked the fixes of version 9. One stopped host that takes part in a founding suffices.
+**Symptom.** The hosts of a new cluster without `protocol_version` stopped in turn, and restarted. The cluster then ran version 8, without the fixes of version 9.
 
-**Cause, by reading.** In its last poll, a stopped node still counts as available, but `get_effective_settings` returns its own proposal, which the state file then records.
+**Cause.** The node took its version while it counted as available. In the poll that ends a stop that flag is still set, but the effective settings are already the proposed ones.
 
-**Test.** None in the repository.
+**Fix.** It takes the version only while it is in a generation with a quorum.
+
+**Test.** `graceful_stops_of_all_daemons_keep_the_highest_version` fails without the fix.

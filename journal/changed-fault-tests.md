@@ -216,3 +216,5 @@ Two independent memory checks exceed their bounds since the history has its own 
 | 150 stalled readers | 476 and 479 | 672 | 953 and 956 | 1,184 |
 
 The check of bug 3208 gives the socket directory the image's mode but the owner root, so the daemon cannot start. With the image's owner, 65532:0, it passes and the foreign write is denied. With root and the earlier mode, it shows the bug.
+
+Two later changes had no second reader. The seed of bug 2470 passes again by timing, and is a passing test beside that bug's scripted expected failure. `start_stop_with_backlog` now waits until the command has its notice, with the same assertions: a kill just before that gave another correct error.
