@@ -10,4 +10,8 @@
 
 **Causes, by reading.** A process of 0.3.0 writes no state file with its version, and the hosts that are still in the lost generation have not probed. A founder's own `protocol_version` takes precedence over its last version. The state file is only an upper limit, so a refused host can lower the version.
 
+**Untried fixes.** The generation file of 0.3.0 could imply version 8. A founder's key could raise the version only as far as its voters allow.
+
+**Also seen.** In 200 random losses of the ring with mixed builds, 7 had differing tails, all at version 8: five without a majority, one with a paused non-voter, and one with stopping daemons. They resemble the limits of that version, but were neither traced nor run on 19671fec.
+
 **Test.** None in the repository, because the reproductions need the binary of 0.3.0.
