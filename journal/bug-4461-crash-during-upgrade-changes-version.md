@@ -1,4 +1,4 @@
-# 4461, 4462: a crash beside hosts of 0.3.0 can change the protocol version (open)
+# 4461, 4462: a crash beside hosts of 0.3.0 can change the protocol version (4462 is open)
 
 **Found by** a second independent test of the fixes (a model). They remain of [4320](bug-4320-restart-raises-version.md).
 
@@ -8,10 +8,12 @@
 - 4461: 3 of 5 hosts were upgraded, and one already had `protocol_version = 9`. After their crash, the other two were refused as well.
 - 4462: 4 of 5 hosts ran a new cluster at version 9 without that key, and refused the fifth, of 0.3.0. After a crash of the four, the version was 8. It stayed 8 once all had the new build.
 
-**Causes, by reading.** A process of 0.3.0 writes no state file with its version, and the hosts that are still in the lost generation have not probed. A founder's own `protocol_version` takes precedence over its last version. The state file is only an upper limit, so a refused host can lower the version.
+**Causes.** A process of 0.3.0 writes no state file with its version, and the hosts that are still in the lost generation have not probed. A founder's own `protocol_version` took precedence over its voters' last version. The state file is only an upper limit, so a refused host can lower the version.
 
-**Untried fixes.** The generation file of 0.3.0 could imply version 8. A founder's key could raise the version only as far as its voters allow.
+**Fix of 4461.** Every process writes the state file at its start. A generation file without it thus comes from 0.3.0, and implies version 8. A `protocol_version` raises only what its own daemon allows, and the founder takes the lowest version that it has heard.
+
+**Tests.** `first_restart_with_this_build_keeps_the_version` and `key_of_the_founder_alone_does_not_raise_the_version` fail without the fix. Both reproductions with the binary of 0.3.0 hold in 3 of 3 runs. The test of 4463 required an absent state file, and now requires version 9 in it.
+
+**Untried fix of 4462.** A daemon without the key could propose its last version. That proposal must follow the running cluster, or stale files after a rollback would raise the version at the next upgrade. 4462 has no test, because it needs the binary of 0.3.0.
 
 **Also seen.** In 200 random losses of the ring with mixed builds, 7 had differing tails, all at version 8: five without a majority, one with a paused non-voter, and one with stopping daemons. They resemble the limits of that version, but were neither traced nor run on 19671fec.
-
-**Test.** None in the repository, because the reproductions need the binary of 0.3.0.

@@ -1,6 +1,7 @@
 //! The upgrade procedure of `docs/operations.md`, under load, to a build with another protocol version.
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::Command;
 
 use ordercast_daemon::admin::{Role, State};
@@ -148,9 +149,13 @@ fn rolling_upgrade_with_a_rollback_disconnects_only_the_clients_of_each_restarte
     upgrade.assert_old_build_is_refused(upgrade.find_daemon(&all_indices, Role::Leaf), [old_version, next_version]);
 }
 
-/// Bugs 4320 and 4324. The files lack `protocol_version`, which a new cluster takes as the highest.
-#[test]
-fn restart_of_all_daemons_keeps_the_version() {
+fn get_version_path(cluster: &TestCluster, index: usize) -> PathBuf {
+    cluster.get_socket_path(index).with_extension("sock.version")
+}
+
+/// Crashes a cluster at version 8, and returns its version after the restart. The files lack `protocol_version`, which a new
+/// cluster takes as the highest.
+fn restart_cluster_at_version_8(has_version_files: bool) -> u8 {
     let mut cluster = TestCluster::start(3, &["protocol_version=8"]);
     for index in 0..3 {
         cluster.edit_config(index, |config| config.protocol_version = None);
@@ -159,11 +164,26 @@ fn restart_of_all_daemons_keeps_the_version() {
     for index in 0..3 {
         cluster.send_signal(index, nix::sys::signal::Signal::SIGKILL).unwrap();
         cluster.wait_for_exit(index, TIMEOUT).unwrap();
+        if !has_version_files {
+            std::fs::remove_file(get_version_path(&cluster, index)).unwrap();
+        }
     }
     (0..3).for_each(|index| cluster.restart_daemon(index).unwrap());
     cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
-    assert_eq!(cluster.query_metrics(0).protocol_version, 8);
+    cluster.query_metrics(0).protocol_version
+}
+
+/// Bugs 4320 and 4324.
+#[test]
+fn restart_of_all_daemons_keeps_the_version() {
+    assert_eq!(restart_cluster_at_version_8(true), 8);
     assert_eq!(TestCluster::start(1, &[]).query_metrics(0).protocol_version, 9);
+}
+
+/// Bug 4461. A process of 0.3.0 leaves only its generation file.
+#[test]
+fn first_restart_with_this_build_keeps_the_version() {
+    assert_eq!(restart_cluster_at_version_8(false), 8);
 }
 
 /// Bug 4463: the last poll of a stopped daemon recorded the version that it proposes.
@@ -173,7 +193,8 @@ fn graceful_stops_of_all_daemons_keep_the_highest_version() {
     for index in 0..3 {
         cluster.run_command(index, &["wait"], b"");
         cluster.stop_daemon(index);
-        assert!(!cluster.get_socket_path(index).with_extension("sock.version").exists(), "daemon at index {index}");
+        let version = std::fs::read_to_string(get_version_path(&cluster, index)).unwrap();
+        assert_eq!(version.trim(), "9", "daemon at index {index}");
         cluster.restart_daemon(index).unwrap();
     }
     (0..3).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));

@@ -92,8 +92,8 @@ pub struct Tuning {
     pub ended_process_id: Option<u64>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
-    /// A new generation starts above [`Settings::protocol_version`], up to this version, if every daemon that its founder
-    /// has heard allows that.
+    /// This daemon allows a new generation to start at this version, or at [`Settings::protocol_version`] if that is higher.
+    /// A founder selects the highest version that every daemon which it has heard allows.
     pub max_founding_version: u8,
     /// That of the last generation in which this daemon has seen a quorum, or `u8::MAX`. It limits `max_founding_version`.
     /// The node updates it. See [`Node::get_last_protocol_version`](crate::Node::get_last_protocol_version).

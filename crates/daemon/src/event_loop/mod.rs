@@ -154,7 +154,7 @@ impl EventLoop {
         let (generation_file, generation_record) = GenerationFile::open(config)?;
         node_config.tuning.inherited_presence = generation_record;
         let token_file = TokenFile::open(&config.socket_path);
-        let version_file = VersionFile::open(config);
+        let version_file = VersionFile::open(config, generation_record.is_some());
         node_config.tuning.last_protocol_version = version_file.version;
         let process_id = draw_unique_value();
         let process_file = ProcessFile::open(config, process_id);

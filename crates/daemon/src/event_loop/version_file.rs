@@ -7,7 +7,7 @@ use super::accepted_file::build_state_path;
 use super::lease_file::replace_file;
 use crate::config::Config;
 
-/// The state file `SOCKET_PATH.version`. A daemon writes it only once it has used a version below its build's highest.
+/// The state file `SOCKET_PATH.version`. Every process writes it at its start, except one of 0.3.0.
 pub(super) struct VersionFile {
     path: PathBuf,
     max_version: u8,
@@ -23,21 +23,32 @@ fn read_version(path: &Path) -> io::Result<Option<u8>> {
 }
 
 impl VersionFile {
-    pub fn open(config: &Config) -> Self {
-        let (path, max_version) = (build_state_path(config, ".version"), config.node.tuning.supported_versions.max);
-        let version = read_version(&path).unwrap_or_else(|error| {
+    /// `has_generation_record` states whether the previous process has left its generation file.
+    pub fn open(config: &Config, has_generation_record: bool) -> Self {
+        let (path, versions) = (build_state_path(config, ".version"), config.node.tuning.supported_versions);
+        let stored_version = read_version(&path).unwrap_or_else(|error| {
             tracing::warn!(path = %path.display(), %error, "cannot read the protocol version of the previous process");
             None
         });
-        Self { path, max_version, version: version.unwrap_or(max_version).min(max_version) }
+        let version = stored_version.unwrap_or(if has_generation_record { versions.min } else { versions.max });
+        let file = Self { path, max_version: versions.max, version: version.min(versions.max) };
+        if stored_version.is_none() {
+            file.write_version();
+        }
+        file
     }
 
     #[inline]
     pub fn store_version(&mut self, version: u8) {
         let version = version.min(self.max_version);
-        if std::mem::replace(&mut self.version, version) != version
-            && let Err(error) = replace_file(&self.path, &version.to_string())
-        {
+        if std::mem::replace(&mut self.version, version) != version {
+            self.write_version();
+        }
+    }
+
+    #[cold]
+    fn write_version(&self) {
+        if let Err(error) = replace_file(&self.path, &self.version.to_string()) {
             tracing::warn!(path = %self.path.display(), %error, "cannot store the protocol version for the next process");
         }
     }

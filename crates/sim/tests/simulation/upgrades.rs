@@ -228,6 +228,21 @@ fn founder_keeps_the_last_version_of_its_voters() {
     wait_for_version(&mut simulation, &hosts, OLD_VERSION);
 }
 
+/// Bug 4461.
+#[test]
+fn key_of_the_founder_alone_does_not_raise_the_version() {
+    let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+    let hosts = Vec::from_iter(0..HOST_COUNT);
+    for &host in &hosts {
+        install_unpinned_build(&mut simulation.cluster, host, NEXT_BUILD_VERSIONS);
+        simulation.cluster.get_config_mut(host).tuning.last_protocol_version = OLD_VERSION;
+    }
+    propose_next_version(&mut simulation.cluster, 0);
+    simulation.start_cluster(HOST_COUNT);
+    wait_for_version(&mut simulation, &hosts, OLD_VERSION);
+    LoadedCluster::load_simulation(simulation, WorkloadParameters::new(2 * HOST_COUNT)).finish_run();
+}
+
 /// Bug 4323. Neither version has a majority of the files.
 #[test]
 fn cold_start_in_the_middle_of_a_raise_founds_a_cluster() {

@@ -100,7 +100,8 @@ fn get_probe_interval(context: &Context) -> Duration {
 }
 
 fn get_max_founding_version(context: &Context) -> u8 {
-    context.config.tuning.max_founding_version.min(context.config.tuning.last_protocol_version)
+    let tuning = &context.config.tuning;
+    tuning.max_founding_version.min(tuning.last_protocol_version).max(context.config.settings.protocol_version)
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {
@@ -233,7 +234,7 @@ impl Discovery {
 
     pub fn select_founding_version(&self, context: &Context) -> u8 {
         let max_version = self.max_founding_version.min(get_max_founding_version(context));
-        max_version.max(context.config.settings.protocol_version)
+        max_version.max(context.config.tuning.supported_versions.min)
     }
 
     pub fn get_state(&self) -> SearchState {
