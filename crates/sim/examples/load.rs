@@ -29,7 +29,7 @@ struct Arguments {
     /// A file in the format of `ordercast bench`.
     #[arg(default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/torvane.toml"))]
     workload: PathBuf,
-    /// The hosts: measured, contended, cloud or delay-only.
+    /// The hosts: measured, contended, bursts, cloud or delay-only.
     #[arg(long, default_value = "measured")]
     preset: String,
     /// Gives the default workload a sixth of its memberships, whose joins take most of a run's time. Each message keeps its

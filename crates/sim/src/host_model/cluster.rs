@@ -113,8 +113,9 @@ impl ModelCluster {
         Self { now: Time(0), hosts, environment, recording: None, replay: None }
     }
 
-    /// Starts the pauses of the profile on evenly spaced hosts, which include the founder.
+    /// Starts the pauses of the profile on evenly spaced hosts, which include the founder, and its bursts on all.
     pub fn begin_pauses(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.cpu.bursts.schedule_burst(self.now));
         let (profile, host_count) = (&self.environment.profile.cpu, self.hosts.len());
         let pausing_count = (profile.pausing_share.min(1.0) * host_count as f64).round() as usize;
         for host in (0..pausing_count).map(|index| index * host_count / pausing_count) {

@@ -8,6 +8,7 @@ use ordercast_core::{CpuSample, Time};
 use ordercast_workload::random::draw_exponential;
 
 use super::profile::CpuProfile;
+use super::steal_bursts::StealBursts;
 
 /// The time of the daemon's fixed computation on a median host, and the range of a factor that varies between samples.
 const REFERENCE_TIME: Duration = Duration::from_micros(5);
@@ -34,6 +35,7 @@ pub(super) struct CpuUsage {
 
 pub(super) struct Cpu {
     pub usage: CpuUsage,
+    pub bursts: StealBursts,
     /// The counters that the operating system would have. Unlike `usage`, they are never reset.
     totals: CpuSample,
     /// The start of the first pause of all threads, their length, and their period.
@@ -56,6 +58,9 @@ pub(super) struct Cpu {
 struct Stalls {
     min_ns: f64,
     max_ns: f64,
+    mean_ns: f64,
+    /// Outside a burst.
+    steal_ratio: f64,
     mean_gap_ns: f64,
     /// The work until the next one.
     remaining_ns: f64,
@@ -80,8 +85,8 @@ impl WakeUpStalls {
     }
 
     #[inline]
-    fn draw_stall_ns(&mut self) -> f64 {
-        if self.rng.f64() >= self.probability {
+    fn draw_stall_ns(&mut self, burst_probability: f64) -> f64 {
+        if self.rng.f64() >= self.probability + burst_probability {
             return 0.0;
         }
         self.median_ns * (WAKE_UP_STALL_SPREAD * draw_normal_deviate(&mut self.rng)).exp()
@@ -94,7 +99,18 @@ impl Stalls {
         let [min_ns, max_ns] = [profile.min_stall_us, profile.max_stall_us].map(|time_us| time_us * 1e3);
         let mean_ns = (max_ns / min_ns).ln() / (1.0 / min_ns - 1.0 / max_ns);
         let mean_gap_ns = mean_ns / steal_ratio;
-        Self { min_ns, max_ns, mean_gap_ns, remaining_ns: mean_gap_ns * draw_exponential(&mut rng), rng }
+        let remaining_ns = mean_gap_ns * draw_exponential(&mut rng);
+        Self { min_ns, max_ns, mean_ns, steal_ratio, mean_gap_ns, remaining_ns, rng }
+    }
+
+    /// The gaps are exponential, so a change of their mean can redraw the present one.
+    #[inline]
+    fn set_burst_ratio(&mut self, burst_ratio: f64) {
+        let mean_gap_ns = self.mean_ns / (self.steal_ratio + burst_ratio);
+        if mean_gap_ns != self.mean_gap_ns {
+            self.mean_gap_ns = mean_gap_ns;
+            self.remaining_ns = mean_gap_ns * draw_exponential(&mut self.rng);
+        }
     }
 
     /// Returns the sum of the stalls during `work_ns`.
@@ -116,6 +132,7 @@ impl Cpu {
         let boot_steal_ns = BOOT_WAKE_UP_COUNT * wake_up_stalls.probability * wake_up_stalls.median_ns;
         Self {
             usage: CpuUsage::default(),
+            bursts: StealBursts::new(profile, Rng::with_seed(rng.get_seed().swap_bytes())),
             totals: CpuSample { steal_time: Duration::from_nanos(boot_steal_ns as u64), ..CpuSample::default() },
             pauses: (Time::NEVER, Duration::ZERO, Duration::ZERO),
             core_ends: vec![Time(0); profile.core_count],
@@ -171,7 +188,9 @@ impl Cpu {
             self.totals.run_queue_time += core_end - runnable_at;
         }
         let is_wake_up = ready_at > core_end.max(self.get_thread_end(thread));
-        let stall_ns = if is_wake_up { self.wake_up_stalls.draw_stall_ns() as u64 } else { 0 };
+        let [burst_ratio, burst_probability] = self.bursts.compute_stall_increase(start);
+        self.stalls.set_burst_ratio(burst_ratio);
+        let stall_ns = if is_wake_up { self.wake_up_stalls.draw_stall_ns(burst_probability) as u64 } else { 0 };
         self.record_steal(stall_ns);
         self.core_index = core_index;
         self.thread = thread;

@@ -20,6 +20,7 @@ mod replay;
 mod report;
 mod resumption;
 mod run;
+mod steal_bursts;
 #[cfg(test)]
 mod tests;
 mod timeline;

@@ -6,9 +6,10 @@ use serde::Deserialize;
 use toml::{Table, Value};
 
 /// The first one has the values that another omits.
-const PRESETS: [(&str, &str); 4] = [
+const PRESETS: [(&str, &str); 5] = [
     ("measured", include_str!("../../hosts/measured.toml")),
     ("contended", include_str!("../../hosts/contended.toml")),
+    ("bursts", include_str!("../../hosts/bursts.toml")),
     ("cloud", include_str!("../../hosts/cloud.toml")),
     ("delay-only", include_str!("../../hosts/delay-only.toml")),
 ];
@@ -47,6 +48,15 @@ pub(super) struct CpuProfile {
     pub pausing_share: f64,
     pub pause_ms: u64,
     pub pause_period_ms: u64,
+    /// From the start of the load, the mean time until a host's next burst of steal time. With 0 there are no bursts.
+    pub burst_gap_s: f64,
+    /// The mean length of a burst.
+    pub burst_duration_s: f64,
+    /// A burst reaches its intensity in a uniform time of up to this.
+    pub max_burst_rise_s: f64,
+    /// What the most intense burst adds to a host's steal ratio, and to its probability of a stall at a wake-up.
+    pub burst_steal_ratio: f64,
+    pub burst_wake_up_stall_probability: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

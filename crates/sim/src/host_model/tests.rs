@@ -10,6 +10,7 @@ use ordercast_workload::overrides::Override;
 use ordercast_workload::workload::Workload;
 
 use super::cpu::{Cpu, Thread};
+use super::steal_bursts::StealBursts;
 use super::{HostProfile, LoadOptions, LoadReport, record_load, replay_load, run_load};
 
 fn parse_overrides(overrides: &[&str]) -> Vec<Override> {
@@ -94,6 +95,17 @@ fn stalls_add_the_steal_ratio_to_the_work() {
     let times = Vec::from_iter((0..1_000_000).map(|_| run_job(&mut cpu, Thread::Daemon, 1e4)));
     assert_near("the steal time", cpu.usage.steal_time.as_secs_f64(), 2.5, 0.05);
     assert_near("the longest job", times.iter().map(|[start, end]| end - start).max().unwrap() as f64, 5e6, 0.1);
+}
+
+#[test]
+fn bursts_add_their_steal_ratio_from_their_start_until_their_end() {
+    let overrides = ["cpu.burst_gap_s=1", "cpu.burst_duration_s=2", "cpu.max_burst_rise_s=0.5"];
+    let mut bursts = StealBursts::new(&load_profile("bursts", &overrides).cpu, Rng::with_seed(1));
+    assert_eq!(bursts.compute_stall_increase(Time(1)), [0.0; 2]);
+    bursts.schedule_burst(Time(1));
+    let start = bursts.get_start();
+    let ratios = [0, 500, 999, 3000].map(|ms| bursts.compute_stall_increase(start + Duration::from_millis(ms))[0]);
+    assert!(matches!(ratios, [0.0, 1.5..=3.0, peak, 0.0] if peak == ratios[1]), "{ratios:?}");
 }
 
 #[test]

@@ -98,6 +98,10 @@ impl TimelineRecorder {
         for (index, host) in hosts.iter_mut().enumerate() {
             let waits = std::mem::take(&mut host.clients.totals.max_latencies);
             max_waits = [0, 1].map(|service| max_waits[service].max(waits[service]));
+            if (self.row_start..*now).contains(&host.cpu.bursts.get_start()) {
+                let role = host.get_role().map_or("no daemon".to_owned(), |role| format!("{role:?}"));
+                self.fault_events.push(format!("steal time on {} ({role})", get_host_name(index)));
+            }
             let stage_peaks = std::mem::take(&mut host.output_state.stage_peaks);
             peaks.extend((!environment.targeted_hosts.contains(&index)).then_some(stage_peaks.0));
         }
