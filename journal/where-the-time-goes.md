@@ -240,3 +240,7 @@ The typical agreed message takes 2.1 times the limit, and a safe one 4 times. Th
 2. **The safe round waits for the worst leaf,** and a tenth of the leaves lose over half a core.
 3. **Ordering is the longest phase of an agreed message,** and two thirds of it are outside the commit.
 4. **Many weak replicas at once** leave too few good ones, whether a zone has failed or the uplinks are capped.
+
+## A late follower's queue
+
+**Question.** When a follower loses half of its CPU time, where do its datagrams wait: in the tunnel, in its socket, or in the daemon? A second socket or a priority can only help in the last two. How often is a datagram lost? One machine has neither the tunnel nor uneven steal time. 100 hosts with 50 replicas suffice.
