@@ -1,4 +1,4 @@
-# 2507: a distant leaf stays suspended after it was once late (open)
+# 2507: a distant leaf stays suspended after it was once late
 
 **Found by** an independent test of the core (a model), with real daemons.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A leaf that has failed repeatedly must meet three quarters of the threshold for lateness. That factor also shrinks the allowance for its path, so the result of 49 ms is below its round trip. Its count of failures does not decay while it is suspended.
 
-**Proposed fix,** not attempted. Scale only the part of the threshold that exceeds the leaf's shortest round trip.
+**Fix.** The factor applies only to the part of the threshold that exceeds the leaf's shortest round trip.
 
-**Test.** `tests/open_bugs/bug_2507_distant_leaf_never_resumes.py` is an expected failure.
+**Cost.** A distant leaf has less hysteresis between its suspension and its resumption. Its backoff still doubles.
+
+**Test.** `distant_leaf_resumes_after_repeated_lateness` fails without the fix.

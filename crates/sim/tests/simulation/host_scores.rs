@@ -327,3 +327,12 @@ fn feeds_stay_within_equal_zones() {
     assert_eq!(feeders.len(), REPLICA_COUNT - RING_SIZE);
     assert!(feeders.iter().all(|(follower, feeder)| follower % 3 == feeder % 3), "feeders = {feeders:?}");
 }
+
+/// Bug 2501. The ring has every listed host, as in the Helm chart.
+#[test]
+fn fastest_non_voters_become_the_followers() {
+    let mut parameters = Parameters { configured_host_count: RING_SIZE, ..build_parameters(0) };
+    parameters.tuning.is_replica_eligible = true;
+    let is_fast = |host| host < RING_SIZE || host % 3 == 0;
+    wait_until_replicas_match(&mut start_cluster(parameters, is_fast), 10 * SECOND, is_fast);
+}

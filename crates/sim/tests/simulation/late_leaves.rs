@@ -111,6 +111,39 @@ fn leaf_with_a_full_link_is_suspended_once() {
     assert_single_suspension(14_000, SECOND, |leaf| Fault::SlowLink(vec![leaf], capacity));
 }
 
+/// Bug 2501.
+#[test]
+fn late_non_voters_are_suspended_up_to_a_quarter_of_all_daemons() {
+    let parameters = Parameters { configured_host_count: 3, ..build_ring_parameters(HOST_COUNT, 3) };
+    let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(2 * HOST_COUNT) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let delay = Impairment::Delay { probability: 1.0, min: 80 * MILLISECOND, max: 80 * MILLISECOND };
+    for (leaf, expected_count) in (3..).zip([1, 2, 3, 4, 5, 5]) {
+        let rule = LinkRule::impair_outbound(&[leaf], Filter::All, delay);
+        loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        loaded.simulation.run_for(2 * SECOND);
+        assert_eq!(HOST_COUNT - loaded.simulation.cluster.get_status(0).active_daemon_count, expected_count);
+    }
+    loaded.finish_run().assert_no_disconnect();
+}
+
+/// Bug 2507.
+#[test]
+fn distant_leaf_resumes_after_repeated_lateness() {
+    let (mut loaded, leaf) = start_cluster(3, 500);
+    let delay = Impairment::Delay { probability: 1.0, min: 57 * MILLISECOND, max: 57 * MILLISECOND };
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, delay)]));
+    loaded.simulation.run_for(2 * SECOND);
+    loaded.run_fault(Fault::Pause(vec![leaf]), 500 * MILLISECOND);
+    loaded.simulation.run_for(SECOND);
+    loaded.run_fault(Fault::Stalls(vec![leaf], StallPattern::from_cpu_quota(10)), 3 * SECOND);
+    assert_eq!(loaded.simulation.cluster.get_status(leaf).state, State::Suspended);
+    loaded
+        .simulation
+        .wait_until("the leaf has resumed", 10 * SECOND, |cluster| cluster.get_status(leaf).state == State::Active);
+    loaded.finish_run().assert_no_disconnect();
+}
+
 #[test]
 fn stalls_of_every_daemon_suspend_none() {
     for replica_count in REPLICA_COUNTS {

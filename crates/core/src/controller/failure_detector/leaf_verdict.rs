@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::base::daemon_set::Slot;
 use crate::format::messages::change_requests::ChangeKind;
 use crate::format::record::StateChange;
 use crate::format::status::{RemovalReason, SuspensionReason};
@@ -67,7 +68,15 @@ fn is_suspension_useful(sequencer: &Sequencer, stream: &DaemonStream, congestion
         && !congestion.is_cause_shared
         && !stream.channel.delivery_state.is_behind()
         && !sequencer.stops.is_stopping(stream.attachment.slot)
-        && 3 * sequencer.suspended_daemons.count_slots() as usize <= sequencer.voter_count
+        && has_few_suspensions(sequencer, stream.attachment.slot)
+}
+
+/// Whether at most a quarter of the daemons are suspended, and if `slot` is a voter, also of the listed ones.
+fn has_few_suspensions(sequencer: &Sequencer, slot: Slot) -> bool {
+    let suspended = &sequencer.suspended_daemons;
+    let count_listed = || suspended.iterate_slots().filter(|&slot| sequencer.get_daemon(slot).is_configured).count();
+    4 * suspended.count_slots() as usize <= sequencer.iterate_daemons().count()
+        && (!sequencer.is_voter(slot) || 3 * count_listed() <= sequencer.voter_count)
 }
 
 pub(super) fn assess_active_leaf(
@@ -167,9 +176,10 @@ pub(super) fn assess_suspended_daemon(
     let daemon = sequencer.get_daemon(stream.attachment.slot);
     let max_failure_count = if daemon.was_late { MAX_LATE_FAILURE_COUNT } else { MAX_BACKOFF_FAILURE_COUNT };
     let failure_count = daemon.failure_count.min(max_failure_count);
-    // Only a daemon that was suspended as late must do better than an active one.
+    // Only a daemon that was suspended as late must do better than an active one. It cannot shorten its path.
+    let excess_delay = late_threshold.saturating_sub(stream.channel.sender.round_trip.get_min());
     let threshold = match failure_count {
-        MAX_BACKOFF_FAILURE_COUNT.. if daemon.was_late => late_threshold * 3 / 4,
+        MAX_BACKOFF_FAILURE_COUNT.. if daemon.was_late => late_threshold - excess_delay / 4,
         _ => late_threshold.max(context.get_duration(Timeouts::NORMAL_LAG)),
     };
     (stream.late_period, stream.is_suspension_expected) = (None, false);

@@ -109,12 +109,18 @@ impl CpuMeter {
     /// Returns a report if one is due. A new `leader` or `incarnation` needs one at once. It sets no timer, so it never
     /// wakes a daemon.
     #[inline]
-    pub fn poll_report(&mut self, context: &Context, leader: SocketAddr, incarnation: u64) -> Option<CpuMetrics> {
+    pub fn poll_report(
+        &mut self,
+        context: &Context,
+        leader: SocketAddr,
+        incarnation: u64,
+        host_count: usize,
+    ) -> Option<CpuMetrics> {
         let is_current = |(key, due_at)| key == (leader, incarnation) && (context.now < due_at || !self.has_new_sample);
         if self.sampled_at.is_none() || self.reported.is_some_and(is_current) {
             return None;
         }
-        let due_at = context.now + REPORT_SPACING * context.config.hosts.len() as u32;
+        let due_at = context.now + REPORT_SPACING * host_count as u32;
         self.reported = Some(((leader, incarnation), due_at));
         self.has_new_sample = false;
         self.get_metrics()
