@@ -68,6 +68,10 @@ impl Output for HostOutput<'_> {
         self.clients.get_receive_space(self.now, self.host, client)
     }
 
+    fn begin_drain(&mut self, client: ClientKey) {
+        self.clients.get_subscriber_mut(self.host, client).is_draining = true;
+    }
+
     fn evict_subscriber(&mut self, client: ClientKey) {
         let index = self.clients.get_index(self.host, client);
         self.clients.connections[index].is_at_limit = true;

@@ -59,6 +59,8 @@ pub(crate) struct SubscriberState {
     pub is_fast_reader: bool,
     /// Whether its send window has kept it from reading.
     pub was_blocked: bool,
+    /// See `Output::begin_drain`.
+    pub is_draining: bool,
     /// When it has read the events so far.
     pub read_at: Time,
     /// How long it has left events unread while over `receive_limit_bytes`.
@@ -92,6 +94,7 @@ impl Default for SubscriberState {
             has_read_pace: false,
             is_fast_reader: false,
             was_blocked: false,
+            is_draining: false,
             lag: Duration::ZERO,
             held_bytes: 0,
             max_held_bytes: 0,
@@ -283,10 +286,12 @@ impl Clients {
     pub fn get_receive_space(&self, now: Time, host: HostIndex, key: ClientKey) -> Option<ReceiveSpace> {
         let index = self.get_index(host, key);
         let subscriber = &self.connections[index].subscriber;
-        let unread_bytes = subscriber.count_unread_bytes(now);
-        let is_memory_short = self
-            .receive_budget_bytes
-            .is_some_and(|budget_bytes| self.count_receive_bytes(now, host) > budget_bytes / 4);
+        let exceeds_sixteenths = |count: usize| {
+            self.receive_budget_bytes.is_some_and(|budget| self.count_receive_bytes(now, host) > budget * count / 16)
+        };
+        let is_unpaced = subscriber.is_draining && !exceeds_sixteenths(7);
+        let unread_bytes = if is_unpaced { 0 } else { subscriber.count_unread_bytes(now) };
+        let is_memory_short = exceeds_sixteenths(4);
         let space = ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, is_memory_short };
         Some(space).filter(|_| !self.overflowed.contains(&index))
     }

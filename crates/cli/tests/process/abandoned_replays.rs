@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use ordercast::{
     ConnectOptions, Connection, Error, Event, NoticeReason, ReconnectingConnection, ReconnectingEvent, Service, Start,
     Target, Transport,
@@ -14,6 +15,8 @@ use crate::support::{Outcome, Process, TIMEOUT, TestCluster, run_command};
 /// These messages exceed what a replay leaves unread.
 const MESSAGE_COUNT: usize = 100;
 const PAYLOAD_BYTES: usize = 60_000;
+/// A drain can use under half of it, which is less than those messages.
+const SMALL_BUDGET: &str = "limits.receive_budget_bytes=8388608";
 
 fn start_cluster(settings: &[&str]) -> TestCluster {
     let cluster = TestCluster::start(3, &[&["removal_timeout_ms=5000"], settings].concat());
@@ -49,28 +52,41 @@ fn receive_until_notice(reader: &mut Connection) -> (usize, NoticeReason) {
     }
 }
 
+/// Returns two readers that pause during their replays.
+fn start_paused_readers(cluster: &TestCluster) -> [Connection; 2] {
+    [("reader1", Transport::Socket), ("reader2", Transport::SharedMemory)]
+        .map(|(name, transport)| start_replay(cluster, name, transport))
+}
+
 /// Returns the outcome of the command, and the results of two readers that pause until it has ended.
 fn stop_cluster_during_replays(settings: &[&str]) -> (Outcome, [(usize, NoticeReason); 2]) {
     let cluster = start_cluster(settings);
-    let mut readers = [("reader1", Transport::Socket), ("reader2", Transport::SharedMemory)]
-        .map(|(name, transport)| start_replay(&cluster, name, transport));
+    let mut readers = start_paused_readers(&cluster);
     let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
     (outcome, readers.each_mut().map(receive_until_notice))
 }
 
-/// Returns the result of a reader that pauses until its daemon has left the generation.
-fn lose_ring_during_replay() -> (usize, NoticeReason) {
-    let mut cluster = start_cluster(&[]);
-    let mut reader = start_replay(&cluster, "reader", Transport::SharedMemory);
+/// Returns the results of two readers that pause until their daemon has ended their connections.
+fn lose_ring_during_replays(settings: &[&str]) -> [(usize, NoticeReason); 2] {
+    let mut cluster = start_cluster(settings);
+    let mut observer = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    observer.join("other").unwrap();
+    observer.flush(Some(TIMEOUT)).unwrap();
+    let mut readers = start_paused_readers(&cluster);
+    // A reader's message follows its join.
+    for reader in &mut readers {
+        reader.send_blocking(Service::Agreed, &["other"], b"joined", Some(TIMEOUT)).unwrap();
+        while !matches!(observer.receive(Some(TIMEOUT)).unwrap(), Event::Message(_)) {}
+    }
     cluster.pause_daemons(&[0, 2]).unwrap();
-    cluster.wait_for_status(1, "the end of the generation", |report| report.status.state == State::Searching);
-    receive_until_notice(&mut reader)
+    cluster.wait_for_status(1, "the notices", |report| report.client_count == 0);
+    readers.each_mut().map(receive_until_notice)
 }
 
 /// Bugs 2801 and 2901.
 #[test]
-fn cluster_stop_waits_for_a_replay() {
-    let cluster = start_cluster(&["removal_timeout_ms=30000"]);
+fn cluster_stop_waits_for_a_replay_that_exceeds_the_receive_budget() {
+    let cluster = start_cluster(&["removal_timeout_ms=30000", SMALL_BUDGET]);
     let mut reader = start_replay(&cluster, "reader", Transport::SharedMemory);
     let mut command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
     cluster.wait_for_status(1, "the stop", |report| report.status.state == State::Stopping);
@@ -82,42 +98,51 @@ fn cluster_stop_waits_for_a_replay() {
 /// Bugs 2801 and 2901. The readers' own joins reach the limit of their daemon.
 #[test]
 fn cluster_stop_reports_abandoned_replays() {
-    let (outcome, results) = stop_cluster_during_replays(&["limits.max_membership_count=2"]);
+    let (outcome, results) = stop_cluster_during_replays(&["limits.max_membership_count=2", SMALL_BUDGET]);
     assert_eq!(results.map(|(_, reason)| reason), [NoticeReason::SlowReader; 2]);
     outcome.expect_failure(&["slow_reader", "reader", "@daemon-2"]);
 }
 
-/// Bugs 2801 and 2901, which are open. A live member that pauses gets its messages in a backlog file.
+/// Bugs 2801 and 2901.
 #[test]
-#[should_panic(expected = "a reader lacks messages")]
 fn cluster_stop_completes_the_replays_of_paused_readers() {
-    let (outcome, results) = stop_cluster_during_replays(&[]);
-    assert_eq!(results, [(MESSAGE_COUNT, NoticeReason::DaemonStopped); 2], "a reader lacks messages");
-    outcome.expect_success();
+    for version in ["protocol_version=8", "protocol_version=9"] {
+        let (outcome, results) = stop_cluster_during_replays(&[version]);
+        assert_eq!(results, [(MESSAGE_COUNT, NoticeReason::DaemonStopped); 2]);
+        outcome.expect_success();
+    }
+}
+
+/// Bug 2801.
+#[test]
+fn signals_to_all_daemons_complete_the_replays_of_paused_readers() {
+    let mut cluster = start_cluster(&[]);
+    let mut readers = start_paused_readers(&cluster);
+    (0..3).for_each(|index| cluster.send_signal(index, Signal::SIGTERM).unwrap());
+    (0..3).for_each(|index| cluster.stop_daemon(index));
+    assert_eq!(readers.each_mut().map(receive_until_notice), [(MESSAGE_COUNT, NoticeReason::DaemonStopped); 2]);
 }
 
 /// Bug 2906.
 #[test]
 fn ring_loss_reports_an_abandoned_replay() {
-    assert_eq!(lose_ring_during_replay().1, NoticeReason::SlowReader);
+    assert_eq!(lose_ring_during_replays(&[SMALL_BUDGET]).map(|(_, reason)| reason), [NoticeReason::SlowReader; 2]);
 }
 
-/// Bug 2906, which is open.
+/// Bug 2906.
 #[test]
-#[should_panic(expected = "the reader lacks flushed safe messages")]
-fn ring_loss_completes_the_replay_of_a_paused_reader() {
-    let expected = (MESSAGE_COUNT, NoticeReason::NoQuorum);
-    assert_eq!(lose_ring_during_replay(), expected, "the reader lacks flushed safe messages");
+fn ring_loss_completes_the_replays_of_paused_readers() {
+    assert_eq!(lose_ring_during_replays(&[]), [(MESSAGE_COUNT, NoticeReason::NoQuorum); 2]);
 }
 
-#[test]
-fn resuming_client_continues_a_replay_that_a_restart_has_abandoned() {
-    let mut cluster = start_cluster(&[]);
+/// Returns the notices of a resuming client that pauses during a restart of its daemon, and then receives every message.
+fn restart_daemon_during_replay(settings: &[&str]) -> Vec<NoticeReason> {
+    let mut cluster = start_cluster(settings);
     let mut reader =
         ReconnectingConnection::new(cluster.get_socket_path(1), ConnectOptions::new().resume(true)).unwrap();
     reader.subscribe(Start::Oldest, &[Target::Group("g".into())]).unwrap();
     let (mut message_count, mut notices) = (0, Vec::new());
-    while message_count < MESSAGE_COUNT {
+    while message_count < MESSAGE_COUNT || notices.is_empty() {
         match reader.receive(Some(TIMEOUT)).unwrap() {
             ReconnectingEvent::Received(Event::Message(message)) => {
                 assert_eq!(message.payload[0], message_count as u8);
@@ -131,5 +156,15 @@ fn resuming_client_continues_a_replay_that_a_restart_has_abandoned() {
             _ => {}
         }
     }
-    assert_eq!(notices, [NoticeReason::SlowReader]);
+    notices
+}
+
+#[test]
+fn restart_completes_the_replay_of_a_paused_reader() {
+    assert_eq!(restart_daemon_during_replay(&[]), [NoticeReason::DaemonStopped]);
+}
+
+#[test]
+fn resuming_client_continues_a_replay_that_a_restart_has_abandoned() {
+    assert_eq!(restart_daemon_during_replay(&[SMALL_BUDGET]), [NoticeReason::SlowReader]);
 }

@@ -1,7 +1,8 @@
 //! A daemon's part in the [tail](crate::format::tail) of a generation that it has left: its vote, its log, and the clients
 //! whose notices wait for the cut.
 //!
-//! A client waits only if the log has a safe message for it. Its notice follows the cut, or a timeout.
+//! A client waits if the log has a safe message for it. Its notice follows the cut, or a timeout. One that replays also
+//! waits for its [drain](crate::clients::drain).
 //!
 //! Invariants:
 //! - A client that gets the marker gets every message for it up to the cut, or else up to the last known release.
@@ -11,7 +12,7 @@
 mod exchange;
 mod log;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,11 +20,13 @@ use ordercast_wire::event::NoticeReason;
 use ordercast_wire::session::TAIL_MARKER;
 
 use crate::clients::delivery::Delivery;
+use crate::clients::drain::LostStreamDrain;
 use crate::clients::submission::ClientTable;
 use crate::format::datagram::Control;
 use crate::format::messages::tail_exchange::{LogReply, LogRequest};
 use crate::format::tail::{StreamEnd, TailCut, TailVote};
 use crate::format::timeouts::Timeouts;
+use crate::history::Replays;
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
 pub(crate) use exchange::LogExchange;
@@ -40,12 +43,10 @@ pub(crate) struct HeldMessage {
 }
 
 struct PendingClients {
-    /// The recipients whose connections are open.
-    clients: BTreeSet<ClientKey>,
-    /// The groups at the end of the stream, and the connections once the daemon has replaced its table. Both select the
-    /// recipients of a payload that arrives later.
+    /// The recipients whose connections are open, each with whether it is a subscriber.
+    clients: BTreeMap<ClientKey, bool>,
+    /// The groups at the end of the stream. With [`Tail::client_table`], they select the recipients of a later payload.
     delivery: Delivery,
-    client_table: Option<ClientTable>,
     /// When the first cut arrived.
     cut_at: Option<Time>,
     /// Whether a later generation has committed a cut, even one that this daemon ignores.
@@ -69,6 +70,9 @@ pub(crate) struct Tail {
     /// For the present generation, while that is without a working ring.
     current: Option<Box<LogExchange>>,
     ended: Option<Box<EndedStream>>,
+    drain: Option<Box<LostStreamDrain>>,
+    /// The connections of the ended stream, once the daemon has replaced its table, and while some client waits.
+    client_table: Option<Box<ClientTable>>,
     requesters: RecentRequesters,
     /// See [`ClientTable::count_discarded_requests`].
     pub discarded_request_count: usize,
@@ -84,17 +88,24 @@ impl Tail {
     }
 
     #[inline]
-    fn get_waiting_clients(&self) -> Option<&BTreeSet<ClientKey>> {
+    fn get_waiting_clients(&self) -> Option<&BTreeMap<ClientKey, bool>> {
         Some(&self.ended.as_ref()?.pending.as_ref()?.clients)
     }
 
     pub fn has_client(&self, client: ClientKey) -> bool {
-        self.get_waiting_clients().is_some_and(|clients| clients.contains(&client))
+        self.get_waiting_clients().is_some_and(|clients| clients.contains_key(&client))
+            || self.drain.as_ref().is_some_and(|drain| drain.tails.contains_key(&client))
     }
 
     #[inline]
     pub fn has_waiting_clients(&self) -> bool {
-        self.get_waiting_clients().is_some_and(|clients| !clients.is_empty())
+        self.get_waiting_clients().is_some_and(|clients| !clients.is_empty()) || self.drain.is_some()
+    }
+
+    /// Whether replays of the lost `generation` remain.
+    #[inline]
+    pub fn is_draining(&self, generation: u64) -> bool {
+        self.drain.as_ref().is_some_and(|drain| drain.generation == generation)
     }
 
     /// Returns the generation that this daemon has left, while it keeps the log of that.
@@ -124,31 +135,55 @@ impl Tail {
         self.current = Some(Box::new(exchange));
     }
 
-    /// Ends the previous tail, replaces the vote, and takes over `clients`.
+    /// Ends the previous tail, replaces the vote, and takes over `clients` and those of `drain`.
     pub fn begin_vote(
         &mut self,
         context: &mut Context,
         end: StreamEnd,
         exchange: LogExchange,
-        (clients, delivery): (BTreeSet<ClientKey>, Delivery),
+        (clients, delivery): (BTreeMap<ClientKey, bool>, Delivery),
+        drain: Option<Box<LostStreamDrain>>,
     ) {
-        let pending = (!clients.is_empty()).then_some(PendingClients {
-            clients,
-            delivery,
-            client_table: None,
-            cut_at: None,
-            has_commit: false,
-        });
+        let pending =
+            (!clients.is_empty()).then_some(PendingClients { clients, delivery, cut_at: None, has_commit: false });
+        self.abandon_drain(context.output);
         self.end_clients(context.output);
+        (self.drain, self.client_table) = (drain, None);
         self.replace_vote(TailVote::StreamEnd(StreamEnd { has_recipients: pending.is_some(), ..end }));
         let (ended_at, paused) = (context.get_real_time(), context.paused);
         self.ended = Some(Box::new(EndedStream { exchange, ended_at, paused, extended_until: Time(0), pending }));
     }
 
     /// Keeps the first table that the daemon replaces after [`Self::begin_vote`].
-    pub fn keep_client_table(&mut self, clients: ClientTable) {
-        if let Some(pending) = self.get_pending_mut() {
-            pending.client_table.get_or_insert(clients);
+    pub fn keep_client_table(&mut self, mut clients: ClientTable) {
+        if self.has_waiting_clients() && self.client_table.is_none() {
+            clients.subscribers.retain_replays();
+            self.client_table = Some(Box::new(clients));
+        }
+    }
+
+    /// `history` is that of the lost generation, while this daemon keeps it.
+    #[inline]
+    pub fn poll_drain(&mut self, context: &mut Context, history: Option<&mut Replays>) {
+        if let Some((drain, clients)) = self.drain.as_mut().zip(self.client_table.as_deref_mut()) {
+            let pending = self.ended.as_ref().and_then(|ended| ended.pending.as_ref());
+            let awaits_tail = |client| pending.is_some_and(|pending| pending.clients.contains_key(&client));
+            if history.is_none_or(|history| drain.poll_replays(context, (clients, history), awaits_tail))
+                || drain.tails.is_empty()
+            {
+                self.abandon_drain(context.output);
+                context.wake_now();
+            }
+        }
+        if !self.has_waiting_clients() {
+            self.client_table = None;
+        }
+    }
+
+    fn abandon_drain(&mut self, output: &mut dyn Output) {
+        for client in self.drain.take().into_iter().flat_map(|drain| drain.tails.into_keys()) {
+            self.remove_client(client);
+            output.end_client(client, NoticeReason::SlowReader);
         }
     }
 
@@ -195,6 +230,10 @@ impl Tail {
     pub fn remove_client(&mut self, client: ClientKey) {
         if let Some(pending) = self.get_pending_mut() {
             pending.clients.remove(&client);
+        }
+        if let Some((drain, clients)) = self.drain.as_mut().zip(self.client_table.as_mut()) {
+            drain.tails.remove(&client);
+            clients.subscribers.remove_subscriber(client);
         }
     }
 
@@ -260,13 +299,23 @@ impl Tail {
         }
     }
 
-    /// Gives each waiting client its tail, as far as that is final, and its notice.
+    /// Gives each waiting client its tail, as far as that is final, and its notice. For one that replays, both follow its drain.
     pub fn end_clients(&mut self, output: &mut dyn Output) {
         if let Some(ended) = &mut self.ended
             && let Some(mut pending) = ended.pending.take()
         {
-            pending.deliver_messages(output, &ended.exchange.log);
-            pending.clients.into_iter().for_each(|client| output.end_client(client, NoticeReason::NoQuorum));
+            let mut no_tails = BTreeMap::new();
+            let tails = self.drain.as_mut().map_or(&mut no_tails, |drain| &mut drain.tails);
+            if let Some(client_table) = &mut self.client_table {
+                pending.deliver_messages(client_table, &ended.exchange.log, |client, frame| {
+                    match tails.get_mut(&client) {
+                        Some(tail) => tail.push(frame.to_vec()),
+                        None => output.deliver_frame(client, frame),
+                    }
+                });
+            }
+            let clients = pending.clients.into_keys().filter(|client| !tails.contains_key(client));
+            clients.for_each(|client| output.end_client(client, NoticeReason::NoQuorum));
         }
         if let TailVote::StreamEnd(end) = &mut self.vote {
             end.has_recipients = false;
@@ -295,19 +344,24 @@ impl EndedStream {
 }
 
 impl PendingClients {
-    fn deliver_messages(&mut self, output: &mut dyn Output, log: &TailLog) {
-        let (Some(end), Some(client_table)) = (log.select_tail_end(), &mut self.client_table) else { return };
+    fn deliver_messages(
+        &mut self,
+        client_table: &mut ClientTable,
+        log: &TailLog,
+        mut deliver_frame: impl FnMut(ClientKey, &[u8]),
+    ) {
+        let Some(end) = log.select_tail_end() else { return };
         let has_cut = self.has_commit || log.summary.cut.is_some();
-        let is_recipient = |&client: &ClientKey| has_cut || !client_table.subscribers.is_subscriber(client);
-        let recipients = self.clients.iter().copied().filter(is_recipient).collect();
+        let recipients = self.clients.iter().filter(|&(_, &is_subscriber)| has_cut || !is_subscriber);
+        let recipients = recipients.map(|(&client, _)| client).collect();
         let messages = self.delivery.route_tail_messages(client_table, log.iterate_messages(end), &recipients);
         let mut marked_clients = BTreeSet::new();
         for message in messages.unwrap_or_default() {
             for client in message.recipients {
                 if marked_clients.insert(client) {
-                    output.deliver_frame(client, &TAIL_MARKER);
+                    deliver_frame(client, &TAIL_MARKER);
                 }
-                output.deliver_frame(client, &message.frame);
+                deliver_frame(client, &message.frame);
             }
         }
     }

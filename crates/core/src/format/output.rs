@@ -87,6 +87,10 @@ pub trait Output {
     /// Reports the size of the client's events that the node holds behind its replay. They count as unread.
     fn record_held_bytes(&mut self, _client: ClientKey, _held_bytes: usize) {}
 
+    /// Reports that the client's stream will end once its replay has. From now on, only the caller's limit for all clients
+    /// applies to its unread events, and [`Output::get_receive_space`] omits them while that limit is distant.
+    fn begin_drain(&mut self, _client: ClientKey) {}
+
     /// Treats a prefix subscriber like a client over its limit, because this daemon cannot keep up with its messages.
     fn evict_subscriber(&mut self, _client: ClientKey) {}
 

@@ -132,7 +132,7 @@ impl Directory {
         if is_attempt && needs_list {
             let replicas = environment.iterate_replicas();
             let replicas =
-                replicas.filter(|&address| address != context.config.address || environment.sequencer.is_some());
+                replicas.filter(|&address| address != context.config.address || environment.has_daemon_list());
             for address in context.random.choose_multiple(replicas, LISTING_REPLICA_COUNT) {
                 outbox.send_message(
                     context,

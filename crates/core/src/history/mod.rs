@@ -41,6 +41,7 @@ use server::Server;
 pub(crate) use store::HistoryStore;
 
 /// What the history needs to know of its daemon and of the cluster.
+#[derive(Default)]
 pub(crate) struct Environment<'a> {
     pub members: &'a [(String, SocketAddr)],
     pub followers: &'a [(String, SocketAddr)],
@@ -49,6 +50,10 @@ pub(crate) struct Environment<'a> {
     pub ring_epoch: u32,
     /// Present on a replica.
     pub sequencer: Option<&'a Sequencer>,
+    /// The result of [`list_daemons`] when this replica left its lost generation.
+    pub former_daemons: &'a [(SocketAddr, bool)],
+    /// The part of `history_bytes` that the store of a later generation uses.
+    pub reserved_bytes: usize,
     /// Those of its present term as a replica and its earlier ones.
     pub payloads: Option<&'a PayloadStore>,
     /// Whether this daemon is a replica that is behind with the log.
@@ -60,7 +65,17 @@ pub(crate) struct Environment<'a> {
     pub is_exiting: bool,
 }
 
+/// Lists the address of each admitted daemon, and whether that is active.
+pub(crate) fn list_daemons(sequencer: &Sequencer) -> Vec<(SocketAddr, bool)> {
+    let is_active = |slot| !sequencer.suspended_daemons.contains(slot);
+    sequencer.iterate_daemons().map(|(slot, daemon)| (daemon.identity.address, is_active(slot))).collect()
+}
+
 impl Environment<'_> {
+    fn has_daemon_list(&self) -> bool {
+        self.sequencer.is_some() || !self.former_daemons.is_empty()
+    }
+
     fn iterate_replicas(&self) -> impl Iterator<Item = SocketAddr> + '_ {
         let addresses = self.members.iter().chain(self.followers).map(|&(_, address)| address);
         addresses.chain(self.successors.iter().map(|peer| peer.address))
@@ -91,6 +106,11 @@ impl History {
             outbox: Outbox::new(generation, incarnation),
             started_at: now,
         }
+    }
+
+    /// Ends the copies to and from other daemons. The replays and the reads of others continue.
+    pub fn cancel_copies(&mut self) {
+        (self.offers, self.downloads) = Default::default();
     }
 
     /// Whether an exiting daemon has no segment left that another could take.
@@ -130,10 +150,9 @@ impl History {
             HistoryMessage::InventoryRequest { lists_daemons, expired_position } => {
                 store.expired_position = store.expired_position.max(expired_position);
                 let mut inventory = self.build_inventory(context, environment, store);
-                if let Some(sequencer) = environment.sequencer.filter(|_| lists_daemons) {
-                    let is_active = |slot| !sequencer.suspended_daemons.contains(slot);
-                    let daemons = sequencer.iterate_daemons();
-                    inventory.daemons.extend(daemons.map(|(slot, daemon)| (daemon.identity.address, is_active(slot))));
+                if lists_daemons {
+                    inventory.daemons =
+                        environment.sequencer.map_or_else(|| environment.former_daemons.to_vec(), list_daemons);
                 }
                 self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
             }
@@ -184,7 +203,7 @@ impl History {
 
     /// Does a bounded amount of work.
     pub fn poll_output(&mut self, context: &mut Context, environment: &Environment, store: &mut HistoryStore) {
-        store.enforce_limits(context, environment.sequencer);
+        store.enforce_limits(context, environment.sequencer, environment.reserved_bytes);
         for message in self.outbox.take_local_messages() {
             self.handle_message(context, environment, store, context.config.address, message);
         }

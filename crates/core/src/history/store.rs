@@ -264,11 +264,18 @@ impl HistoryStore {
         self.lists.values().filter_map(find_position).max().unwrap_or(0)
     }
 
-    /// Discards the segments that are too old, and then the oldest ones until the rest fits `history_bytes`.
+    /// Discards the segments that are too old, and then the oldest ones until the rest and `reserved_bytes` fit
+    /// `history_bytes`.
     #[inline]
-    pub(super) fn enforce_limits(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
+    pub(super) fn enforce_limits(
+        &mut self,
+        context: &mut Context,
+        sequencer: Option<&Sequencer>,
+        reserved_bytes: usize,
+    ) {
         let tuning = &context.config.tuning;
-        let limit_bytes = if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes };
+        let limit_bytes =
+            if tuning.history_duration.is_zero() { 0 } else { tuning.history_bytes.saturating_sub(reserved_bytes) };
         self.limit_bytes = Some(limit_bytes);
         if let Some((positions, sequencer)) = self.positions.as_mut().zip(sequencer) {
             positions.discard_runs(context, sequencer, limit_bytes / INDEX_DIVISOR);

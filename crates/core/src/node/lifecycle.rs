@@ -60,7 +60,7 @@ pub(crate) struct Lifecycle {
     pub previous_generation_record: Option<GenerationRecord>,
     /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
     replaced_generation: Option<(u64, Time)>,
-    former_history: Option<FormerHistory>,
+    former_history: Option<Box<FormerHistory>>,
 }
 
 impl Lifecycle {
@@ -193,6 +193,11 @@ impl Lifecycle {
             (Control::Origin(message), NodeState::Participating(participant)) => {
                 participant.handle_origin_message(context, &mut self.clients, source, message)
             }
+            (Control::History { generation, message }, _)
+                if self.former_history.as_ref().is_some_and(|former| former.is_serving(generation)) =>
+            {
+                self.former_history.as_mut().expect("it serves the generation").handle_message(context, source, message)
+            }
             (Control::History { generation, message }, NodeState::Participating(participant))
                 if generation == participant.generation =>
             {
@@ -226,7 +231,7 @@ impl Lifecycle {
             )));
         }
         self.is_available = false;
-        self.former_history = self.former_history.take().and_then(|each| each.poll_return(context, &mut self.phase));
+        self.poll_former_history(context);
         if let NodeState::Participating(participant) = &mut self.phase {
             if let Err(error) = participant.poll_output(context, &mut self.clients) {
                 error.report_cause(context);
@@ -281,7 +286,16 @@ impl Lifecycle {
         self.propose_settings(context);
     }
 
-    /// A stopping daemon whose clients can have a tail leaves a lost generation as a running one does. Its stop continues
+    #[inline]
+    fn poll_former_history(&mut self, context: &mut Context) {
+        let tail = &mut self.clients.tail;
+        if let Some(former) = self.former_history.take() {
+            self.former_history = former.poll_output(context, &mut self.phase, tail);
+        }
+        tail.poll_drain(context, self.former_history.as_mut().and_then(|former| former.find_replays(tail)));
+    }
+
+    /// A stopping daemon whose clients replay or can have a tail leaves a lost generation as a running one does. Its stop continues
     /// after their notices.
     fn begin_tail_of_stop(&mut self, context: &mut Context) {
         if let NodeState::Participating(participant) = &mut self.phase
@@ -331,9 +345,10 @@ impl Lifecycle {
         } else if let Some(position) = participant.delivery.presence_position {
             self.previous_generation_record = Some(GenerationRecord::new(participant.generation, position));
         }
+        let is_lost = reason == NoticeReason::NoQuorum;
         if participant.delivery.has_seen_quorum {
+            self.former_history = None;
             participant.delivery.has_failed |= participant.is_rolled_back();
-            let is_lost = reason == NoticeReason::NoQuorum;
             participant.delivery.end_stream(context, &mut self.clients, participant.generation, is_lost);
             self.clients.end_clients(context.output, reason);
             // The sequencer tells the connections of two incarnations apart by their ids.
@@ -341,7 +356,7 @@ impl Lifecycle {
             (self.available_at, self.notice_at) = (context.now, context.now);
         }
         self.former_history =
-            self.former_history.take().or_else(|| FormerHistory::take_from(context, &mut participant));
+            self.former_history.take().or_else(|| FormerHistory::take_from(context, *participant, is_lost));
         self.is_available = false;
         context.wake_now();
     }

@@ -65,11 +65,14 @@ impl Stop {
 
     fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
-        let is_cluster_stop = participant.delivery.stop_phase == StopPhase::Draining;
         self.phase = match phase {
             StopPhase::Draining if !self.is_drained(clients) => return,
             StopPhase::Draining
-                if !is_cluster_stop || self.final_replays.poll_end(context, clients, &mut participant.delivery) =>
+                if self.final_replays.poll_end(
+                    context,
+                    clients,
+                    (&mut participant.delivery, &participant.history.replays),
+                ) =>
             {
                 StopPhase::Drained
             }

@@ -55,6 +55,8 @@ pub struct Connection {
     pub has_new_confirmation: bool,
     /// Whether the next flush must wake a shared-memory client, whatever it publishes.
     pub is_wakeup_due: bool,
+    /// Whether the rule for slow readers no longer applies. See `Output::begin_drain`.
+    pub is_draining: bool,
     /// Present while the node knows a connection in `ConnectionState::Handshake`.
     pub registration: Option<Registration>,
     pub receive_queue: ReceiveQueue,
@@ -115,6 +117,7 @@ impl Connection {
             is_flush_queued: false,
             has_new_confirmation: false,
             is_wakeup_due: false,
+            is_draining: false,
             registration: None,
             receive_queue: ReceiveQueue::new(0, DeliveryClock::default()),
             notice: None,

@@ -62,8 +62,9 @@ impl ClientServer {
 
     /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
     pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
-        let Connection { phase, output, receive_queue, .. } = &mut self.connections[key];
+        let Connection { phase, output, receive_queue, is_draining, .. } = &mut self.connections[key];
         if *phase == ConnectionState::Session
+            && !*is_draining
             && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err()
         {
             self.evict_slow_reader(key, "receive_limit_bytes");

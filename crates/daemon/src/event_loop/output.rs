@@ -82,7 +82,11 @@ impl Output for NodeOutput<'_> {
     }
 
     fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
-        self.clients.get_receive_space(client)
+        self.clients.get_receive_space(client).map(|space| self.clients.extend_receive_space(client, space))
+    }
+
+    fn begin_drain(&mut self, client: ClientKey) {
+        self.clients.begin_drain(client);
     }
 
     fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {

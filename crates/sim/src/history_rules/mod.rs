@@ -113,7 +113,12 @@ impl HistoryRules {
     }
 
     fn check_observation(&mut self, cluster: &Cluster, index: ConnectionIndex, observation: Observation) -> Finding {
-        let generation = cluster.clients.generations[cluster.clients.connections[index].host];
+        let connection = &cluster.clients.connections[index];
+        // A drain can outlast the daemon's admission to the next generation.
+        let generation = match connection.subscriber.is_draining {
+            true => connection.generation,
+            false => cluster.clients.generations[connection.host],
+        };
         match observation {
             Observation::Message { position } => {
                 self.ledger.add_message(generation, position);

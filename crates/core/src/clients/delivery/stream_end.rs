@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Delivery, ItemError, write_verified_message};
 use crate::ClientKey;
+use crate::clients::drain::LostStreamDrain;
 use crate::clients::submission::ClientTable;
 use crate::clients::tail::{HeldMessage, TailLog};
 use crate::format::routing::Route;
@@ -17,8 +18,8 @@ use crate::transport::context::Context;
 const TAIL_POSITION_OFFSET: u64 = 1 << 52;
 
 impl Delivery {
-    /// Ends the stream of `generation` for good. With `is_lost`, the clients that can have a tail wait for its cut.
-    /// Otherwise the generation continues without this daemon.
+    /// Ends the stream of `generation` for good. With `is_lost`, the clients that can have a tail wait for its cut,
+    /// and those that replay wait for their drains. Otherwise the generation continues without this daemon.
     pub fn end_stream(&mut self, context: &mut Context, clients: &mut ClientTable, generation: u64, is_lost: bool) {
         let end = self.safe_payloads.describe_end(generation);
         if !self.is_intact() {
@@ -30,18 +31,22 @@ impl Delivery {
         match self.list_tail_recipients(context, clients, &exchange.log) {
             Ok(recipients) => {
                 let delivery = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
-                clients.tail.begin_vote(context, end, exchange, (recipients, delivery))
+                let drain = LostStreamDrain::new(context, clients, generation, self.position);
+                let waiting_clients =
+                    recipients.into_iter().map(|each| (each, clients.subscribers.is_subscriber(each)));
+                clients.tail.begin_vote(context, end, exchange, (waiting_clients.collect(), delivery), drain)
             }
             Err(_) => clients.tail.replace_vote(TailVote::Abstention),
         }
     }
 
-    /// Whether a client would wait for the cut, if the stream of `generation` ended now.
+    /// Whether a client would wait for the cut or for its drain, if the stream of `generation` ended now.
     pub fn has_tail_recipients(&mut self, context: &Context, clients: &mut ClientTable, generation: u64) -> bool {
         let exchange = clients.tail.take_exchange(context, generation, self);
         let recipients = self.list_tail_recipients(context, clients, &exchange.log);
         clients.tail.restore_exchange(exchange);
-        self.is_intact() && recipients.is_ok_and(|recipients| !recipients.is_empty())
+        let has_replays = clients.subscribers.iterate_replaying_clients().next().is_some();
+        self.is_intact() && recipients.is_ok_and(|recipients| has_replays || !recipients.is_empty())
     }
 
     /// Whether the daemon has handled every item that it has acknowledged.
@@ -55,8 +60,7 @@ impl Delivery {
         clients: &mut ClientTable,
         log: &TailLog,
     ) -> Result<BTreeSet<ClientKey>, ItemError> {
-        let is_eligible =
-            |&client: &ClientKey| context.output.accepts_tail(client) && !clients.subscribers.is_replaying(client);
+        let is_eligible = |&client: &ClientKey| context.output.accepts_tail(client);
         let eligible_clients = clients.iterate_clients().map(|(client, _)| client).filter(is_eligible).collect();
         let messages = self.route_tail_messages(clients, log.iterate_candidates(), &eligible_clients)?;
         Ok(messages.into_iter().flat_map(|message| message.recipients).collect())

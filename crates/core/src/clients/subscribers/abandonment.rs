@@ -1,35 +1,60 @@
-//! The replays of a daemon during a stop of the cluster, which also ends the history. See `journal/abandoned-replays.md`.
+//! The [drains](crate::clients::drain) of a stopping daemon, and its report of those that it abandons. See
+//! `journal/abandoned-replays.md`.
 
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Request;
 
+use super::Subscribers;
 use crate::clients::delivery::Delivery;
+use crate::clients::drain::DrainTimer;
 use crate::clients::submission::ClientTable;
-use crate::format::record::RecordType;
+use crate::format::record::{RecordType, StopPhase};
+use crate::history::Replays;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
+impl Subscribers {
+    pub fn iterate_replaying_clients(&self) -> impl Iterator<Item = ClientKey> {
+        self.replays.keys().copied()
+    }
+
+    /// Limits the later output to that of the present replays, because the stream has ended.
+    pub fn retain_replays(&mut self) {
+        (self.new_clients, self.progress_at) = (Vec::new(), Time::NEVER);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FinalReplays {
-    deadline: Option<Time>,
+    timer: Option<DrainTimer>,
     /// The connection whose disconnect reports that this daemon abandons its replays.
     reported_id: Option<u64>,
 }
 
 impl FinalReplays {
-    /// Returns whether every replay has ended, or the log has the report that one has not after `removal_timeout`.
-    pub fn poll_end(&mut self, context: &mut Context, clients: &mut ClientTable, delivery: &mut Delivery) -> bool {
+    /// Returns whether every replay has ended, or the drains have timed out. In a stop of the cluster, the log then has
+    /// the report of that.
+    pub fn poll_end(
+        &mut self,
+        context: &mut Context,
+        clients: &mut ClientTable,
+        (delivery, history): (&mut Delivery, &Replays),
+    ) -> bool {
         if let Some(connection_id) = self.reported_id {
             return clients.find_connection(connection_id).is_none();
         }
-        let Some(&client) = clients.subscribers.replays.keys().next() else { return true };
-        let deadline = *self.deadline.get_or_insert(context.now + context.get_absence_limit());
-        if context.check_deadline(deadline) {
+        let Some(client) = clients.subscribers.iterate_replaying_clients().next() else { return true };
+        let (is_cluster_stop, timeout) = (delivery.stop_phase == StopPhase::Draining, context.get_absence_limit());
+        // After a signal, the generation usually continues, and the daemon's clients wait for its restart.
+        let max_duration = if is_cluster_stop { timeout.max(context.config.tuning.history_duration) } else { timeout };
+        let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
+        let has_timed_out = timer.check_timeout(context, history, timeout, max_duration);
+        if has_timed_out && is_cluster_stop {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.wake_now();
         }
-        false
+        has_timed_out && !is_cluster_stop
     }
 }
 

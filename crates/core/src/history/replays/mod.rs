@@ -81,6 +81,8 @@ pub(crate) struct Replays {
     round_at: Time,
     /// Whether some replay may have a page or a gap to deliver.
     has_results: bool,
+    /// The pages so far that have advanced a replay.
+    pub page_count: u64,
 }
 
 impl Default for Replays {
@@ -98,6 +100,7 @@ impl Default for Replays {
             search: None,
             round_at: Time::NEVER,
             has_results: false,
+            page_count: 0,
         }
     }
 }
@@ -133,6 +136,12 @@ impl Replays {
         }
     }
 
+    pub fn cancel_replays(&mut self) {
+        if !self.replays.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     /// Delivers a bounded number of the pages and gaps that are ready.
     #[inline]
     pub fn deliver_pages(&mut self, context: &mut Context, output: &mut dyn ReplayOutput) {
@@ -157,6 +166,7 @@ impl Replays {
                     None => break,
                 }
                 work_bytes += frames.iter().map(|frame| frame.len()).sum::<usize>();
+                self.page_count += u64::from(replay.span.after > after);
                 context.counters.replayed_message_count += frames.len() as u64;
                 let page =
                     ReplayPage { after, through: replay.span.after, frames: &frames, is_last: replay.span.is_empty() };

@@ -39,6 +39,7 @@ impl Participant {
             is_available,
             is_stopping,
             is_exiting,
+            ..Environment::default()
         };
         action(&mut self.history, &environment, store);
     }

@@ -1,0 +1,89 @@
+//! Completes the replays of connections that are about to end, because the history can end with them. Such a *drain* is an
+//! ordinary replay, whose pages no longer wait for the reader. See `journal/replay-drain.md`.
+//!
+//! Invariant: a client gets a tail, or any notice but `slow_reader`, only after the end of its replay.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ordercast_wire::event::NoticeReason;
+
+use crate::clients::delivery::Delivery;
+use crate::clients::submission::ClientTable;
+use crate::format::timeouts::Timeouts;
+use crate::history::Replays;
+use crate::transport::context::Context;
+use crate::{ClientKey, Time};
+
+/// The time limits of the drains of one daemon.
+pub(crate) struct DrainTimer {
+    started_at: Time,
+    /// The last value of [`Replays::page_count`], and since when it has been that.
+    progress: (u64, Time),
+}
+
+impl DrainTimer {
+    /// Starts the drain of every replay in `clients`.
+    pub fn begin_drains(context: &mut Context, clients: &ClientTable) -> Self {
+        clients.subscribers.iterate_replaying_clients().for_each(|client| context.output.begin_drain(client));
+        Self { started_at: context.now, progress: (0, context.now) }
+    }
+
+    /// Returns whether `history` has delivered no page for `max_stall`, or the drains have lasted for `max_duration`.
+    pub fn check_timeout(
+        &mut self,
+        context: &mut Context,
+        history: &Replays,
+        max_stall: Duration,
+        max_duration: Duration,
+    ) -> bool {
+        if history.page_count != self.progress.0 {
+            self.progress = (history.page_count, context.now);
+        }
+        context.check_deadline((self.progress.1 + max_stall).min(self.started_at + max_duration))
+    }
+}
+
+/// The drains in a lost generation that this daemon has left.
+pub(crate) struct LostStreamDrain {
+    pub generation: u64,
+    /// It only states the stream's last position.
+    delivery: Delivery,
+    /// The clients that still replay, each with the frames of its tail once that is final.
+    pub tails: BTreeMap<ClientKey, Vec<Vec<u8>>>,
+    timer: DrainTimer,
+}
+
+impl LostStreamDrain {
+    /// Returns `None` if no client replays. The stream of `generation` has ended at `position`.
+    pub fn new(context: &mut Context, clients: &ClientTable, generation: u64, position: u64) -> Option<Box<Self>> {
+        let tails = clients.subscribers.iterate_replaying_clients().map(|client| (client, Vec::new()));
+        let (tails, mut delivery) = (BTreeMap::from_iter(tails), Delivery::default());
+        delivery.position = position;
+        let timer = DrainTimer::begin_drains(context, clients);
+        (!tails.is_empty()).then(|| Box::new(Self { generation, delivery, tails, timer }))
+    }
+
+    /// Advances the replays in `clients`, which is the table of the lost stream. Each client whose replay has ended gets
+    /// its tail, and its notice unless it `awaits_tail`. Returns whether the others have timed out.
+    pub fn poll_replays(
+        &mut self,
+        context: &mut Context,
+        (clients, history): (&mut ClientTable, &mut Replays),
+        awaits_tail: impl Fn(ClientKey) -> bool,
+    ) -> bool {
+        clients.poll_subscribers(context, &self.delivery, history, self.generation);
+        self.tails.retain(|&client, tail| {
+            if clients.subscribers.is_replaying(client) {
+                return true;
+            }
+            tail.iter().for_each(|frame| context.output.deliver_frame(client, frame));
+            if !awaits_tail(client) {
+                context.output.end_client(client, NoticeReason::NoQuorum);
+            }
+            false
+        });
+        let max_duration = context.get_absence_limit();
+        self.timer.check_timeout(context, history, context.get_duration(Timeouts::TAIL_WAIT), max_duration)
+    }
+}
