@@ -244,3 +244,13 @@ The typical agreed message takes 2.1 times the limit, and a safe one 4 times. Th
 ## A late follower's queue
 
 **Question.** When a follower loses half of its CPU time, where do its datagrams wait: in the tunnel, in its socket, or in the daemon? A second socket or a priority can only help in the last two. How often is a datagram lost? One machine has neither the tunnel nor uneven steal time. 100 hosts with 50 replicas suffice.
+
+The build is f3dab886 with a trace of sampled safe rounds. Each host also sent a timestamped datagram to three others every 50 ms, and read the kernel's receive time. These hosts were good, with 5 to 8 cores of steal time in all. Both runs were checked.
+
+| Run | Agreed | Safe | Safe round | Demotions |
+| --- | --- | --- | --- | --- |
+| 70,000 sends/s, 45 replicas, 30 s | 26 / 62 | 61 / 153 | 38 / 126 | 1 |
+| 85,000 sends/s, 40 replicas, 60 s | 28 / 57 | 62 / 107 | 36 / 71 | 0 |
+
+None of 680,000 probes was lost. Their delay exceeded the path's minimum by 0.5 ms at the median, and by 6 to 8 ms in the slowest 1%.
+A host with one core of steal time had 7 to 11 ms more before its socket, and 3 to 6 ms on the way out. So losses do not set the round's median, and a part of a late host's queue is beyond the daemon's reach. No follower fell far behind in these runs.
