@@ -73,6 +73,7 @@ pub(crate) struct Clients {
     /// What the history rules have yet to check. `None` in a run without them.
     pub observations: Option<Vec<(ConnectionIndex, Observation)>>,
     pub receive_budget_bytes: Option<usize>,
+    pub replay_pool_divisor: usize,
     /// By host and `ClientKey`. Keys are reused as soon as the node's interface permits.
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
@@ -96,6 +97,7 @@ impl Clients {
             stream_lag_reports: BTreeMap::new(),
             observations: parameters.has_history_rules().then(Vec::new),
             receive_budget_bytes: parameters.receive_budget_bytes,
+            replay_pool_divisor: parameters.replay_pool_divisor,
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
             ordering_intervals: (!parameters.allows_lease_violation).then(OrderingIntervals::default),

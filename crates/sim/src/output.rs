@@ -72,9 +72,8 @@ impl Output for HostOutput<'_> {
         self.clients.get_subscriber_mut(self.host, client).is_draining = true;
     }
 
-    fn evict_subscriber(&mut self, client: ClientKey) {
-        let index = self.clients.get_index(self.host, client);
-        self.clients.connections[index].is_at_limit = true;
+    fn evict_subscriber(&mut self, client: ClientKey, exceeded_limit: &str) {
+        self.clients.evict_subscriber(self.now, self.host, client, exceeded_limit);
     }
 
     fn record_held_bytes(&mut self, client: ClientKey, held_bytes: usize) {
@@ -97,6 +96,10 @@ impl Output for HostOutput<'_> {
 
     fn record_request_position(&mut self, client: ClientKey, is_safe: bool) {
         self.clients.record_request_position(self.now, self.host, client, is_safe);
+    }
+
+    fn is_awaiting_confirmation(&self, client: ClientKey) -> bool {
+        self.clients.is_flushing(self.host, client)
     }
 
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {

@@ -48,6 +48,8 @@ pub struct Parameters {
     pub subscriber_count: usize,
     /// The limit of each daemon for the unread and held events of its clients. Only a history run has and enforces one.
     pub receive_budget_bytes: Option<usize>,
+    /// Divides the part of that for the events behind replays, so that more of them need a refill.
+    pub replay_pool_divisor: usize,
     pub trace_level: TraceLevel,
 }
 
@@ -71,6 +73,7 @@ impl Parameters {
             has_random_speeds: false,
             subscriber_count: 0,
             receive_budget_bytes: None,
+            replay_pool_divisor: 1,
             trace_level: TraceLevel::Off,
         }
     }

@@ -35,7 +35,8 @@ impl Cluster {
         let mut kept_bytes = 0;
         for (byte_count, index) in queues {
             let subscriber = &mut self.clients.connections[index].subscriber;
-            subscriber.lag = match byte_count > subscriber.receive_limit_bytes && !subscriber.is_draining {
+            let is_over_limit = subscriber.count_unread_bytes(now) > subscriber.receive_limit_bytes;
+            subscriber.lag = match is_over_limit && !subscriber.is_draining {
                 true => subscriber.lag + elapsed.min(subscriber.read_at - now),
                 false => Duration::ZERO,
             };

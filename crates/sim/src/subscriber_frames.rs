@@ -61,6 +61,8 @@ pub(crate) struct SubscriberState {
     pub was_blocked: bool,
     /// See `Output::begin_drain`.
     pub is_draining: bool,
+    /// Whether its queue stays full.
+    is_stalled: bool,
     /// When it has read the events so far.
     pub read_at: Time,
     /// How long it has left events unread while over `receive_limit_bytes`.
@@ -95,6 +97,7 @@ impl Default for SubscriberState {
             is_fast_reader: false,
             was_blocked: false,
             is_draining: false,
+            is_stalled: false,
             lag: Duration::ZERO,
             held_bytes: 0,
             max_held_bytes: 0,
@@ -195,6 +198,22 @@ impl Cluster {
         (subscriber.receive_limit_bytes, subscriber.replay_bytes_per_second) = (receive_limit_bytes, bytes_per_second);
     }
 
+    /// Like [`Self::set_replay_pace`] for all events. The client reads the unread ones at the new rate too.
+    pub fn set_read_rate(&mut self, index: ConnectionIndex, receive_limit_bytes: usize, bytes_per_second: u64) {
+        let subscriber = &mut self.clients.connections[index].subscriber;
+        let read_time = subscriber.count_unread_bytes(self.now) as f64 / bytes_per_second as f64;
+        subscriber.read_at = self.now + Duration::from_secs_f64(read_time);
+        subscriber.set_read_pace(ReadPace { receive_limit_bytes, bytes_per_second, is_fast: false });
+    }
+
+    pub fn stall_reader(&mut self, index: ConnectionIndex) {
+        self.clients.connections[index].subscriber.is_stalled = true;
+    }
+
+    pub fn get_held_bytes(&self, index: ConnectionIndex) -> usize {
+        self.clients.connections[index].subscriber.held_bytes
+    }
+
     /// Returns that of the connection's last event or PROGRESS.
     pub fn get_cursor(&self, index: ConnectionIndex) -> Option<Cursor> {
         let connection = &self.clients.connections[index];
@@ -286,14 +305,31 @@ impl Clients {
     pub fn get_receive_space(&self, now: Time, host: HostIndex, key: ClientKey) -> Option<ReceiveSpace> {
         let index = self.get_index(host, key);
         let subscriber = &self.connections[index].subscriber;
-        let exceeds_sixteenths = |count: usize| {
-            self.receive_budget_bytes.is_some_and(|budget| self.count_receive_bytes(now, host) > budget * count / 16)
-        };
-        let is_unpaced = subscriber.is_draining && !exceeds_sixteenths(7);
+        let (total_bytes, budget_bytes) =
+            self.receive_budget_bytes.map_or((0, usize::MAX), |bytes| (self.count_receive_bytes(now, host), bytes));
+        let is_unpaced = subscriber.is_draining && total_bytes <= budget_bytes / 16 * 7;
         let unread_bytes = if is_unpaced { 0 } else { subscriber.count_unread_bytes(now) };
-        let is_memory_short = exceeds_sixteenths(4);
-        let space = ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, is_memory_short };
+        let unread_bytes = if subscriber.is_stalled { subscriber.receive_limit_bytes } else { unread_bytes };
+        let [total_bytes, budget_bytes] = [total_bytes, budget_bytes].map(|bytes| bytes / self.replay_pool_divisor);
+        let space =
+            ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, total_bytes, budget_bytes };
         Some(space).filter(|_| !self.overflowed.contains(&index))
+    }
+
+    /// A client flushes after each request, except for the SUBSCRIBE of a replay.
+    pub fn is_flushing(&self, host: HostIndex, key: ClientKey) -> bool {
+        let connection = &self.connections[self.get_index(host, key)];
+        let is_last_request = |(_, time)| connection.unconfirmed.back().is_some_and(|&(_, other)| other == time);
+        !(connection.ordered.is_empty() && connection.subscriber.replay_request.is_some_and(is_last_request))
+    }
+
+    pub fn evict_subscriber(&mut self, now: Time, host: HostIndex, key: ClientKey, exceeded_limit: &str) {
+        let index = self.get_index(host, key);
+        trace!(self.trace_level, Events, now, "d{host} c{index} exceeds {exceeded_limit}");
+        self.connections[index].is_at_limit = true;
+        if !self.overflowed.contains(&index) {
+            self.overflowed.push(index);
+        }
     }
 
     pub fn receive_subscription_event(&mut self, now: Time, index: ConnectionIndex, frame: &[u8]) {

@@ -29,8 +29,9 @@ pub struct ReceiveSpace {
     pub limit_bytes: usize,
     /// Without those of [`Output::record_held_bytes`].
     pub unread_bytes: usize,
-    /// Whether the events of all clients are near the caller's limit.
-    pub is_memory_short: bool,
+    /// The memory for the events of all clients, with the held ones, and the caller's limit for that.
+    pub total_bytes: usize,
+    pub budget_bytes: usize,
 }
 
 /// Why a client that resumes can miss messages, or cannot repeat its unconfirmed sends.
@@ -81,18 +82,18 @@ pub trait Output {
 
     /// Returns `None` if [`Output::deliver_frame`] discards the client's frames. The default suits a client that reads at once.
     fn get_receive_space(&mut self, _client: ClientKey) -> Option<ReceiveSpace> {
-        Some(ReceiveSpace { limit_bytes: usize::MAX, unread_bytes: 0, is_memory_short: false })
+        Some(ReceiveSpace { limit_bytes: usize::MAX, unread_bytes: 0, total_bytes: 0, budget_bytes: usize::MAX })
     }
 
-    /// Reports the size of the client's events that the node holds behind its replay. They count as unread.
+    /// Reports the memory of the client's replay. Its events count against the limit for all clients, but are not unread.
     fn record_held_bytes(&mut self, _client: ClientKey, _held_bytes: usize) {}
 
     /// Reports that the client's stream will end once its replay has. From now on, only the caller's limit for all clients
     /// applies to its unread events, and [`Output::get_receive_space`] omits them while that limit is distant.
     fn begin_drain(&mut self, _client: ClientKey) {}
 
-    /// Treats a prefix subscriber like a client over its limit, because this daemon cannot keep up with its messages.
-    fn evict_subscriber(&mut self, _client: ClientKey) {}
+    /// Treats a subscriber like a client over its limit, because this daemon cannot provide its messages.
+    fn evict_subscriber(&mut self, _client: ClientKey, _exceeded_limit: &str) {}
 
     fn report_resumption_failure(&mut self, _client: ClientKey, _failure: ResumptionFailure) {}
 

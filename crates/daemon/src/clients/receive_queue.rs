@@ -37,7 +37,7 @@ pub struct ReceiveQueue {
     /// The join views that one SUBSCRIBE can still cause. The reader cannot pace them, so they count as state views.
     pub subscribed_group_count: u32,
     pub deferred: DeferredFrames,
-    /// The events that the node holds behind a replay.
+    /// The node's memory for a replay. The client cannot read those events yet, so they count only against the budget.
     pub held_bytes: usize,
     /// While the daemon prefers shared frames, a shared-memory queue with this many unread bytes is blocked.
     sharing_limit_bytes: usize,
@@ -88,15 +88,14 @@ impl ReceiveQueue {
     /// Applies the rule for slow readers to the events here and in `output`.
     pub fn check_lag(&mut self, output: &mut Output, clock: DeliveryClock) -> Result<(), SlowReader> {
         let output_bytes = output.get_queued_bytes();
-        let unread_bytes = output_bytes + self.deferred.get_byte_count() + self.held_bytes;
+        let unread_bytes = output_bytes + self.deferred.get_byte_count();
         let has_unread_queue = matches!(output, Output::Queue(_)) && output_bytes > 0;
         let backlog = Backlog {
-            delivered_bytes: self.delivered_bytes + self.held_bytes as u64,
+            delivered_bytes: self.delivered_bytes,
             unread_bytes: unread_bytes as u64,
             credit: self.view_credit,
             // One event may exceed the limit.
-            is_over_limit: unread_bytes > self.limit_bytes
-                && (self.deferred.get_frame_count() > 1 || self.held_bytes > 0),
+            is_over_limit: unread_bytes > self.limit_bytes && self.deferred.get_frame_count() > 1,
             awaits_reader: has_unread_queue || self.deferred.is_blocked(),
         };
         self.lag = check_reader_lag(self.lag, clock, backlog)?;

@@ -91,16 +91,21 @@ impl ClientServer {
 
     /// Implements `Output::get_receive_space`.
     pub fn get_receive_space(&mut self, key: ClientKey) -> Option<ReceiveSpace> {
-        let is_memory_short = self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 4;
+        let (total_bytes, budget_bytes) = (self.get_receive_memory_bytes(), self.options.limits.receive_budget_bytes);
         let connection = &mut self.connections[key];
         let (limit_bytes, unread_bytes) = (connection.receive_queue.get_limit_bytes(), connection.get_queued_bytes());
-        (!connection.output.is_closed()).then_some(ReceiveSpace { limit_bytes, unread_bytes, is_memory_short })
+        (!connection.output.is_closed()).then_some(ReceiveSpace {
+            limit_bytes,
+            unread_bytes,
+            total_bytes,
+            budget_bytes,
+        })
     }
 
     /// Implements `Output::evict_subscriber`.
-    pub fn evict_subscriber(&mut self, key: ClientKey) {
+    pub fn evict_subscriber(&mut self, key: ClientKey, exceeded_limit: &str) {
         if !self.connections[key].output.is_closed() {
-            self.evict_slow_reader(key, "the rate at which this host can receive the messages of its prefixes");
+            self.evict_slow_reader(key, exceeded_limit);
         }
     }
 
@@ -111,7 +116,6 @@ impl ClientServer {
         let has_grown = std::mem::replace(&mut connection.receive_queue.held_bytes, held_bytes) < held_bytes;
         connection.update_charge(&mut self.receive_charge);
         if has_grown {
-            self.check_slow_reader(key);
             self.check_receive_budget();
         }
     }

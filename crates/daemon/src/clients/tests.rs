@@ -2,6 +2,7 @@
 
 mod backlog_file;
 mod fixture;
+mod held_events;
 mod held_hellos;
 mod receive_window;
 mod receiving;

@@ -77,8 +77,8 @@ impl Output for NodeOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
-    fn evict_subscriber(&mut self, client: ClientKey) {
-        self.clients.evict_subscriber(client);
+    fn evict_subscriber(&mut self, client: ClientKey, exceeded_limit: &str) {
+        self.clients.evict_subscriber(client, exceeded_limit);
     }
 
     fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {

@@ -47,6 +47,7 @@ pub fn run_history_faults(seed: u64, trace_level: TraceLevel) -> Report {
     let heavy_rate = draw_weighted(&mut rng, &[(15, None), (3, Some(6 << 20)), (2, Some(48 << 20))]);
     let mut parameters =
         Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(&mut rng, heavy_rate.is_some()) };
+    parameters.replay_pool_divisor = draw_element(&mut Rng::with_seed(!seed), &[1, 1, 32, 1024]);
     let load = draw_load(&mut rng, &parameters, heavy_rate);
     if draw_chance(&mut rng, 0.3) {
         // The items for one crashed daemon fill it before that is removed.

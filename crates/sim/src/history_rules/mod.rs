@@ -41,10 +41,7 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(
-            self,
-            SlowReplay | DelayedRequest | EvictedFastReader | AbandonedReplay | UndoneLeave | LossInStopWithoutQuorum
-        )
+        matches!(self, SlowReplay | AbandonedReplay | UndoneLeave | LossInStopWithoutQuorum)
     }
 }
 

@@ -127,7 +127,7 @@ impl Output for ModelOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
-    fn evict_subscriber(&mut self, client: ClientKey) {
+    fn evict_subscriber(&mut self, client: ClientKey, _exceeded_limit: &str) {
         self.clients.resumptions.evicted_keys.push(client);
     }
 

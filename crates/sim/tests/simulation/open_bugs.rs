@@ -204,20 +204,6 @@ fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
     }
 }
 
-/// Bugs 2470, 2483 and 3009.
-#[test]
-#[should_panic(expected = "DelayedRequest: ")]
-fn request_during_a_replay_is_ordered_like_any_other() {
-    assert_no_violation(ViolationKind::DelayedRequest, &[6, 19, 15]);
-}
-
-/// Bugs 2709 and 3001.
-#[test]
-#[should_panic(expected = "EvictedFastReader: ")]
-fn replay_disconnects_no_fast_reader() {
-    assert_no_violation(ViolationKind::EvictedFastReader, &[42, 60, 12]);
-}
-
 /// Bugs 2801 and 2901.
 #[test]
 fn stop_of_the_cluster_completes_every_replay() {
@@ -228,7 +214,7 @@ fn stop_of_the_cluster_completes_every_replay() {
 #[test]
 #[should_panic(expected = "lost the rest of its replay in a loss of the ring")]
 fn loss_of_the_ring_completes_every_replay() {
-    assert_no_violation(ViolationKind::AbandonedReplay, &[29, 20, 2, 81]);
+    assert_no_violation(ViolationKind::AbandonedReplay, &[29, 20, 2, 81, 22, 62, 153]);
 }
 
 /// Bug 3107.
@@ -259,7 +245,6 @@ fn replays_of_one_dominant_origin_outrun_the_expiry() {
 
 /// Bug 4182.
 #[test]
-#[should_panic(expected = "SlowReplay: ")]
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
     assert_no_violation(ViolationKind::SlowReplay, &[1328, 1279]);
 }

@@ -124,8 +124,20 @@ fn requests_are_ordered_soon_after_a_slow_link_and_a_slow_token() {
     run_seeds([8_400_001_462]);
 }
 
-/// This seed has shown bug 2470, which is open, with an earlier timing of replays.
+/// Bug 2470.
 #[test]
 fn long_replays_of_one_daemon_end_within_the_recovery_timeout() {
     run_seeds([7_300_005_270]);
+}
+
+/// Bugs 2470, 2483 and 3009, as `DelayedRequest`.
+#[test]
+fn request_during_a_replay_is_ordered_like_any_other() {
+    [6, 19, 15].into_iter().for_each(|seed| _ = run_history_faults(seed, TraceLevel::Off));
+}
+
+/// Bugs 2709 and 3001, as `EvictedFastReader`.
+#[test]
+fn replay_disconnects_no_fast_reader() {
+    [42, 60, 12].into_iter().for_each(|seed| _ = run_history_faults(seed, TraceLevel::Off));
 }

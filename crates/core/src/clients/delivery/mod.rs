@@ -270,7 +270,7 @@ impl Delivery {
         if self.backlog_since.is_none() && !has_copy_backlog {
             self.bulk_share = BulkShare::default();
         }
-        self.groups.prefix_load.evict_subscribers(context.output, uplink.is_falling_behind);
+        self.groups.prefix_load.evict_subscribers(context, uplink.is_falling_behind);
         // Without followers, a ring member receives every message whatever its prefixes.
         let has_full_log = is_uplink_local && self.followers.is_empty();
         let state = match () {

@@ -4,12 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use crate::{ClientKey, Output};
+use crate::transport::context::Context;
+use crate::{ClientKey, Time};
 
 /// By this much the work for prefixes must exceed that of the other items. It is about 1,000 small messages.
 const MIN_EXCESS_WORK: usize = 8 << 10;
 /// The messages that a daemon takes while it falls behind, before it selects their subscribers.
 const SAMPLE_BYTES: usize = 128 << 10;
+const EXCEEDED_LIMIT: &str = "the rate at which this host can receive the messages of its prefixes";
 
 #[derive(Default)]
 pub(super) struct PrefixLoad {
@@ -19,6 +21,7 @@ pub(super) struct PrefixLoad {
     is_item_for_prefixes: bool,
     /// Present while the stream falls behind.
     sample: Option<Sample>,
+    pub evicted_at: Option<Time>,
 }
 
 /// Counts the bytes of such messages.
@@ -62,7 +65,7 @@ impl PrefixLoad {
 
     /// Disconnects the subscribers with the most bytes, once a sample shows that the stream `is_falling_behind` for them.
     #[inline]
-    pub fn evict_subscribers(&mut self, output: &mut dyn Output, is_falling_behind: bool) {
+    pub fn evict_subscribers(&mut self, context: &mut Context, is_falling_behind: bool) {
         if !is_falling_behind || !self.is_dominant() {
             self.sample = None;
         } else if self.sample.get_or_insert_default().total_bytes >= SAMPLE_BYTES
@@ -70,7 +73,8 @@ impl PrefixLoad {
         {
             let max_bytes = sample.bytes_by_client.values().copied().max().unwrap_or(0);
             let evicted = sample.bytes_by_client.into_iter().filter(|&(_, byte_count)| 2 * byte_count >= max_bytes);
-            evicted.for_each(|(client, _)| output.evict_subscriber(client));
+            evicted.for_each(|(client, _)| context.output.evict_subscriber(client, EXCEEDED_LIMIT));
+            self.evicted_at = Some(context.now);
         }
     }
 }

@@ -4,12 +4,17 @@ use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::SubscriptionEvent;
 
 use super::Delivery;
-use crate::Output;
 use crate::clients::submission::ClientTable;
 use crate::clients::subscribers::encode_event;
 use crate::format::connection_record::ConnectionItem;
+use crate::{Output, Time};
 
 impl Delivery {
+    /// Returns when this daemon has last evicted a subscriber whose prefixes had overloaded it.
+    pub fn get_overload_time(&self) -> Option<Time> {
+        self.groups.prefix_load.evicted_at
+    }
+
     pub(super) fn handle_connection_item(
         &mut self,
         output: &mut dyn Output,
@@ -26,7 +31,7 @@ impl Delivery {
             ConnectionItem::Subscribed { prefixes, refused_prefixes, is_last_record, .. } => {
                 for prefix in refused_prefixes.iter().map(|prefix| prefix.as_prefix()) {
                     let event = SubscriptionEvent::SubscriptionRefused { reason: JoinRefusal::MembershipLimit, prefix };
-                    output.deliver_frame(client, &encode_event(event));
+                    clients.subscribers.deliver_refusal(output, client, position, &encode_event(event));
                 }
                 for prefix in prefixes {
                     if !self.groups.add_subscription(clients, connection_id, &prefix) {
@@ -36,7 +41,7 @@ impl Delivery {
                         SubscriptionEvent::Subscription { position, is_subscribed: true, prefix: prefix.as_prefix() };
                     clients.subscribers.deliver_event(output, client, &encode_event(event));
                 }
-                if is_last_record {
+                if clients.record_passed_subscription(connection_id) || is_last_record {
                     clients.subscribers.record_join(output, client, position);
                 }
             }

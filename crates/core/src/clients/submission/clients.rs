@@ -1,6 +1,7 @@
 //! The local connections and their unordered requests.
 
 mod connection_records;
+mod passed_join;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -109,6 +110,8 @@ pub(crate) struct Connection {
     has_joined: bool,
     /// Whether the requests with `awaits_replay` still wait.
     is_join_deferred: bool,
+    /// How many of those have no position yet, if [sends have passed them](passed_join).
+    passed_record_count: u32,
     outcome_state: OutcomeState,
     /// Whether it is still in groups after its disconnect.
     is_departing: bool,
@@ -349,6 +352,7 @@ impl ClientTable {
             has_submitted: false,
             has_joined: false,
             is_join_deferred: false,
+            passed_record_count: 0,
             outcome_state: OutcomeState::Idle,
             is_departing: false,
             disconnect_cause: None,
@@ -687,7 +691,7 @@ impl ClientTable {
         if let Some(client) = connection.client {
             let mut frame = Vec::new();
             write_join_refusal(&mut frame, group, JoinRefusal::MembershipLimit);
-            context.output.deliver_frame(client, &frame);
+            self.subscribers.deliver_refusal(context.output, client, self.position, &frame);
         }
     }
 

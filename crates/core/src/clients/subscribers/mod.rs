@@ -1,7 +1,12 @@
 //! The connections that have sent a SUBSCRIBE: their PROGRESS frames, and their replays.
 
 mod abandonment;
+mod deferred_join;
+mod event_queue;
+mod handover;
+mod pool;
 mod replay;
+mod targets;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +20,9 @@ use crate::history::{ReplayOutput, ReplayPage, Replays};
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
 pub(crate) use abandonment::FinalReplays;
+use pool::Pool;
 pub(crate) use replay::Replay;
+use replay::StreamState;
 
 /// Between two PROGRESS frames outside a replay. It must be much shorter than the history.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
@@ -23,6 +30,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 const POSITION_QUERY_LEAD: Duration = Duration::from_millis(250);
 /// Between two checks of a replay that waits for its reader or for a record.
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// One poll gives no further replay its events beyond this size.
+const MAX_RELEASED_BYTES_PER_POLL: usize = 512 << 10;
 
 pub(crate) fn encode_event(event: SubscriptionEvent) -> Vec<u8> {
     let mut frame = Vec::new();
@@ -32,7 +41,7 @@ pub(crate) fn encode_event(event: SubscriptionEvent) -> Vec<u8> {
 
 #[derive(Default)]
 pub(crate) struct Subscribers {
-    /// The position of each client's last PROGRESS outside a replay, or 0.
+    /// The position of each client's last PROGRESS without `is_replaying`, or 0.
     positions: BTreeMap<ClientKey, u64>,
     /// The clients that get a PROGRESS in the next poll.
     new_clients: Vec<ClientKey>,
@@ -43,6 +52,9 @@ pub(crate) struct Subscribers {
     /// The clients that have ended during their replays, since the last poll.
     ended_replays: Vec<ClientKey>,
     replay_poll_at: Time,
+    /// The replays before this key have had their turn in the present check.
+    next_polled_client: ClientKey,
+    pool: Pool,
 }
 
 impl Subscribers {
@@ -51,7 +63,7 @@ impl Subscribers {
         match replay {
             Some(replay) => {
                 self.replays.insert(client, replay);
-                self.replay_poll_at = Time(0);
+                (self.pool.replay_count, self.replay_poll_at) = (self.replays.len(), Time(0));
             }
             None => self.new_clients.push(client),
         }
@@ -59,7 +71,16 @@ impl Subscribers {
 
     pub fn remove_subscriber(&mut self, client: ClientKey) {
         self.positions.remove(&client);
-        self.ended_replays.extend(self.replays.remove(&client).map(|_| client));
+        if self.remove_replay(client) {
+            self.ended_replays.push(client);
+        }
+    }
+
+    /// Returns whether the client had a replay.
+    fn remove_replay(&mut self, client: ClientKey) -> bool {
+        let Some(replay) = self.replays.remove(&client) else { return false };
+        self.pool = Pool { used_bytes: self.pool.used_bytes - replay.pooled_bytes, replay_count: self.replays.len() };
+        true
     }
 
     pub fn has_subscribers(&self) -> bool {
@@ -85,16 +106,24 @@ impl Subscribers {
         if !self.replays.is_empty()
             && let Some(replay) = self.replays.get_mut(&client)
         {
-            replay.hold_event(output, frame);
+            replay.hold_event(output, &mut self.pool, handover::read_field(frame, 0), frame);
         } else {
             output.deliver_frame(client, frame);
+        }
+    }
+
+    /// Likewise for the refusal of a target by the item at `position`, so that no replayed message of that follows it.
+    pub fn deliver_refusal(&mut self, output: &mut dyn Output, client: ClientKey, position: u64, frame: &[u8]) {
+        match self.replays.get_mut(&client) {
+            Some(replay) => replay.hold_event(output, &mut self.pool, position, frame),
+            None => output.deliver_frame(client, frame),
         }
     }
 
     /// Notes that a SUBSCRIBE of the client has `position`.
     pub fn record_join(&mut self, output: &mut dyn Output, client: ClientKey, position: u64) {
         if let Some(replay) = self.replays.get_mut(&client) {
-            replay.join_position.get_or_insert(position);
+            replay.handover.join_position.get_or_insert(position);
             self.replay_poll_at = Time(0);
         }
         self.positions.insert(client, position);
@@ -105,14 +134,39 @@ impl Subscribers {
         );
     }
 
-    /// Tells a subscriber outside a replay that it has had every event up to `position`, unless it knows that.
+    /// Tells a subscriber that it has had every event up to `position`, unless it knows that or its replay awaits the join.
     pub fn report_progress(&mut self, output: &mut dyn Output, client: ClientKey, position: u64) {
-        if !self.is_replaying(client)
+        if self.replays.get(&client).is_none_or(|replay| replay.handover.join_position.is_some())
             && let Some(reported_position) = self.positions.get_mut(&client).filter(|each| **each < position)
         {
             *reported_position = position;
-            output.deliver_frame(client, &encode_event(SubscriptionEvent::Progress { position, is_replaying: false }));
+            let frame = encode_event(SubscriptionEvent::Progress { position, is_replaying: false });
+            self.deliver_event(output, client, &frame);
         }
+    }
+
+    /// Checks the replays in turn. If they release many events, the next poll continues with the others.
+    fn poll_replays(
+        &mut self,
+        context: &mut Context,
+        (clients, history): (&mut ClientTable, &mut Replays),
+        stream: StreamState,
+    ) {
+        let mut released_bytes = 0;
+        while let Some((&client, replay)) = self.replays.range_mut(self.next_polled_client..).next() {
+            if released_bytes >= MAX_RELEASED_BYTES_PER_POLL {
+                self.replay_poll_at = Time(0);
+                return context.wake_now();
+            }
+            let page_bytes = replay.released_bytes;
+            let continues = replay.poll_replay(context, (clients, history, &mut self.pool), stream);
+            released_bytes += std::mem::take(&mut replay.released_bytes) - page_bytes;
+            if !continues {
+                self.remove_replay(client);
+            }
+            self.next_polled_client = client + 1;
+        }
+        self.next_polled_client = 0;
     }
 
     fn poll_progress(&mut self, context: &mut Context, clients: &mut ClientTable, position: u64) {
@@ -143,7 +197,7 @@ impl Subscribers {
 impl ReplayOutput for Subscribers {
     fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage) -> usize {
         self.replay_poll_at = Time(0);
-        self.replays.get_mut(&client).map_or(0, |replay| replay.deliver_page(output, page))
+        self.replays.get_mut(&client).map_or(0, |replay| replay.deliver_page(output, &mut self.pool, page))
     }
 
     fn fail_replay(&mut self, output: &mut dyn Output, client: ClientKey, reason: HistoryGap) {
@@ -174,9 +228,8 @@ impl ClientTable {
         if !subscribers.replays.is_empty() {
             history.deliver_pages(context, &mut subscribers);
             if context.check_interval(&mut subscribers.replay_poll_at, REPLAY_POLL_INTERVAL) {
-                subscribers
-                    .replays
-                    .retain(|_, replay| replay.poll_replay(context, (self, history), (generation, position)));
+                let stream = StreamState { generation, position, overload_time: delivery.get_overload_time() };
+                subscribers.poll_replays(context, (self, history), stream);
             }
         }
         subscribers.poll_progress(context, self, position);

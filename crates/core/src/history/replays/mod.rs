@@ -122,10 +122,11 @@ impl Replays {
         (self.round_at, self.has_results) = (Time(0), true);
     }
 
-    /// Ends a pause.
-    pub fn resume_replay(&mut self, client: ClientKey, max_page_bytes: usize) {
+    /// Ends a pause. The replay omits any positions up to `after`.
+    pub fn resume_replay(&mut self, client: ClientKey, after: u64, max_page_bytes: usize) {
         if let Some(replay) = self.replays.get_mut(&client) {
             replay.max_page_bytes = max_page_bytes;
+            replay.span.after = after.clamp(replay.span.after, replay.span.through);
             (self.round_at, self.has_results) = (Time(0), true);
         }
     }

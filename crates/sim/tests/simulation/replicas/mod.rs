@@ -15,6 +15,7 @@ mod overload;
 mod payload_loss;
 mod prefix_overload;
 mod pushes;
+mod refills;
 mod resubmission;
 mod retention;
 mod setup;

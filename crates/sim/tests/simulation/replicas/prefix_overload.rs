@@ -6,10 +6,14 @@ use ordercast_checker::End;
 use ordercast_core::status::Event;
 use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule};
 use ordercast_wire::event::NoticeReason;
+use ordercast_wire::predecessor;
 use ordercast_wire::request::Service;
 use ordercast_wire::subscription::{Prefix, Start, SubscriptionRequest, Target};
 
 use super::setup::{Client, ReplicaCluster, list_waits};
+use super::subscriptions::{
+    ALL_GROUPS, connect_resender, obtain_cursor, subscribe_target, wait_for_outcome, wait_for_replay_end,
+};
 use crate::support::{MILLISECOND, Outcome, SECOND};
 
 /// Adds a subscriber of `prefix`. The checker accepts a notice `slow_reader` only if it `is_too_slow`.
@@ -86,4 +90,30 @@ fn subscriber_that_catches_up_after_pauses_stays_connected() {
     let outcome = cluster.finish_run();
     assert!(outcome.count_events(|event| matches!(event, Event::Suspension { .. })) > 0);
     assert_eq!(list_evicted_names(&outcome), [""; 0]);
+}
+
+/// R11. The worker replays more slowly than its prefix grows, so its host never gets the live messages again.
+#[test]
+fn sends_of_an_evicted_subscriber_pass_its_replay_and_repeat_no_overload() {
+    let mut cluster = ReplicaCluster::start_default();
+    let host = cluster.list_remote_leaves()[0];
+    let cursor = obtain_cursor(&mut cluster, 50 * MILLISECOND);
+    add_subscriber(&mut cluster, host, "all", "", true);
+    limit_downlink(&mut cluster, host, 60);
+    send_load(&mut cluster, 2 * SECOND);
+    let [worker, successor] = ["worker", "successor"].map(|name| connect_resender(&mut cluster, host, name, 0));
+    subscribe_target(&mut cluster, worker, Start::After(cursor), ALL_GROUPS);
+    for _ in 0..10 {
+        assert!(cluster.simulation.cluster.send_message(worker.connection, Service::Agreed, &["results"], 100));
+        send_load(&mut cluster, 200 * MILLISECOND);
+        assert!(cluster.simulation.cluster.is_open(worker.connection), "the worker has overloaded its host");
+        assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(worker.connection), 0);
+    }
+    cluster.simulation.cluster.heal_all_faults();
+    assert_eq!(wait_for_replay_end(&mut cluster, worker), Ok(()));
+    cluster.simulation.cluster.close_connection(worker.connection);
+    cluster.simulation.cluster.query_outcome(successor.connection, worker.connection);
+    let expected_outcome = predecessor::Outcome::Known { request_count: 11, denied_send_count: 0 };
+    assert_eq!(wait_for_outcome(&mut cluster, successor), expected_outcome);
+    assert_eq!(list_evicted_names(&cluster.finish_run()), ["all"]);
 }

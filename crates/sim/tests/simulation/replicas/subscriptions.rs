@@ -12,10 +12,11 @@ use ordercast_wire::subscription::{HistoryGap, Prefix, Start, SubscriptionReques
 use super::setup::{Client, GROUP, ReplicaCluster, assert_delivery_count};
 use crate::support::{BLOCKED, MILLISECOND, SECOND, build_parameters};
 
-const ALL_GROUPS: Target = Target::Prefix(Prefix { prefix: "", shard_index: 0, shard_count: 1 });
+pub const ALL_GROUPS: Target = Target::Prefix(Prefix { prefix: "", shard_index: 0, shard_count: 1 });
+const GROUP_PREFIX: Target = Target::Prefix(Prefix { prefix: GROUP, shard_index: 0, shard_count: 1 });
 const RECEIVE_LIMIT_BYTES: usize = 128 << 10;
 
-fn subscribe_target(cluster: &mut ReplicaCluster, client: Client, start: Start, target: Target) {
+pub fn subscribe_target(cluster: &mut ReplicaCluster, client: Client, start: Start, target: Target) {
     let request = SubscriptionRequest::Subscribe { start, targets: vec![target] };
     cluster.simulation.cluster.request_subscription(client.connection, &request);
 }
@@ -27,14 +28,14 @@ fn add_subscriber(cluster: &mut ReplicaCluster, name: &str, start: Start, target
 }
 
 /// Returns the last cursor of a client that has been a member of `GROUP` for `duration`.
-fn obtain_cursor(cluster: &mut ReplicaCluster, duration: Duration) -> Cursor {
+pub fn obtain_cursor(cluster: &mut ReplicaCluster, duration: Duration) -> Cursor {
     let client = add_subscriber(cluster, "earlier", Start::Now, Target::Group(GROUP));
     cluster.run_for(duration);
     cluster.simulation.cluster.close_connection(client.connection);
     cluster.simulation.cluster.get_cursor(client.connection).unwrap()
 }
 
-fn wait_for_replay_end(cluster: &mut ReplicaCluster, client: Client) -> Result<(), HistoryGap> {
+pub fn wait_for_replay_end(cluster: &mut ReplicaCluster, client: Client) -> Result<(), HistoryGap> {
     cluster
         .simulation
         .wait_until("the replay has ended", 20 * SECOND, |each| each.get_replay_end(client.connection).is_some());
@@ -42,7 +43,7 @@ fn wait_for_replay_end(cluster: &mut ReplicaCluster, client: Client) -> Result<(
 }
 
 /// Sends 1 MB/s, and returns the number of messages.
-fn send_for(cluster: &mut ReplicaCluster, duration: Duration) -> usize {
+pub fn send_for(cluster: &mut ReplicaCluster, duration: Duration) -> usize {
     for _ in 0..duration.as_millis() / 2 {
         cluster.send_agreed_messages(1, 2000);
         cluster.run_for(2 * MILLISECOND);
@@ -50,14 +51,14 @@ fn send_for(cluster: &mut ReplicaCluster, duration: Duration) -> usize {
     duration.as_millis() as usize / 2
 }
 
-fn connect_resender(cluster: &mut ReplicaCluster, host: HostIndex, name: &str, uid: u32) -> Client {
+pub fn connect_resender(cluster: &mut ReplicaCluster, host: HostIndex, name: &str, uid: u32) -> Client {
     let client = cluster.connect_client(host, name);
     cluster.simulation.cluster.register_connection(client.connection, uid);
     cluster.simulation.wait_until("the registration", 5 * SECOND, |each| each.is_registered(client.connection));
     client
 }
 
-fn wait_for_outcome(cluster: &mut ReplicaCluster, client: Client) -> Outcome {
+pub fn wait_for_outcome(cluster: &mut ReplicaCluster, client: Client) -> Outcome {
     cluster.simulation.wait_until("the outcome", 20 * SECOND, |each| each.get_outcome(client.connection).is_some());
     cluster.simulation.cluster.get_outcome(client.connection).unwrap()
 }
@@ -116,7 +117,7 @@ fn new_replica_does_not_diverge_after_a_prefix_has_lost_its_ninth_daemon() {
 
 /// A join at the start would hold about 0.7 MB. Bug 2361: the first part of the gap has no message of the group.
 #[test]
-fn reader_that_would_exceed_its_limit_joins_once_it_is_nearly_current() {
+fn subscriber_of_a_prefix_joins_once_it_is_nearly_current() {
     let mut cluster = ReplicaCluster::start_default();
     let cursor = obtain_cursor(&mut cluster, 50 * MILLISECOND);
     for _ in 0..100 {
@@ -126,7 +127,7 @@ fn reader_that_would_exceed_its_limit_joins_once_it_is_nearly_current() {
         cluster.run_for(5 * MILLISECOND);
     }
     let mut message_count = send_for(&mut cluster, SECOND);
-    let reader = add_subscriber(&mut cluster, "reader", Start::After(cursor), Target::Group(GROUP));
+    let reader = add_subscriber(&mut cluster, "reader", Start::After(cursor), GROUP_PREFIX);
     cluster.simulation.cluster.set_replay_pace(reader.connection, RECEIVE_LIMIT_BYTES, 1_500_000);
     message_count += send_for(&mut cluster, SECOND);
     assert_eq!(
@@ -140,21 +141,6 @@ fn reader_that_would_exceed_its_limit_joins_once_it_is_nearly_current() {
     assert!((1..=RECEIVE_LIMIT_BYTES / 2).contains(&held_bytes), "held_bytes = {held_bytes}");
     let summary = cluster.finish_run().report.analysis.summary;
     assert!(summary.replayed_count > 1000 && summary.delivery_count > message_count as u64, "{summary:?}");
-}
-
-#[test]
-fn send_behind_a_stalled_replay_is_ordered_after_one_second() {
-    let mut cluster = ReplicaCluster::start_default();
-    let cursor = obtain_cursor(&mut cluster, 50 * MILLISECOND);
-    send_for(&mut cluster, 500 * MILLISECOND);
-    let reader = add_subscriber(&mut cluster, "reader", Start::After(cursor), Target::Group(GROUP));
-    cluster.simulation.cluster.set_replay_pace(reader.connection, RECEIVE_LIMIT_BYTES, 15_000);
-    assert!(cluster.simulation.cluster.send_message(reader.connection, Service::Agreed, &[GROUP], 100));
-    let wait = cluster.wait_until_ordered(reader);
-    assert!((SECOND..2 * SECOND).contains(&wait), "the send was confirmed after {wait:?}");
-    cluster.simulation.cluster.set_replay_pace(reader.connection, RECEIVE_LIMIT_BYTES, 1 << 30);
-    assert_eq!(wait_for_replay_end(&mut cluster, reader), Ok(()));
-    cluster.finish_run();
 }
 
 #[test]

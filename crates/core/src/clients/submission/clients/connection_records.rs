@@ -55,22 +55,22 @@ impl OutcomeState {
     }
 }
 
-fn encode_record(record: &ConnectionRecord) -> Vec<u8> {
+pub(super) fn encode_record(record: &ConnectionRecord) -> Vec<u8> {
     let mut body = Vec::new();
     append_encoded(&mut body, record);
     body
 }
 
 impl ClientTable {
-    fn find_connection_id(&self, client: ClientKey) -> Option<u64> {
+    pub(super) fn find_connection_id(&self, client: ClientKey) -> Option<u64> {
         *self.ids_by_client.get(client)?
     }
 
-    fn build_header(&self, cost_bytes: usize) -> RequestHeader {
+    pub(super) fn build_header(&self, cost_bytes: usize) -> RequestHeader {
         RequestHeader::new(RecordType::Connection, cost_bytes, self.caller_time)
     }
 
-    fn count_record(&mut self, connection_id: u64, header: RequestHeader) {
+    pub(super) fn count_record(&mut self, connection_id: u64, header: RequestHeader) {
         let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
         self.sender_count += usize::from(!connection.has_unordered_requests());
         connection.has_submitted = true;
@@ -211,8 +211,8 @@ impl ClientTable {
         // A stop does not wait for a replay.
         let awaits_replay = start != Start::Now && !self.is_stopping;
         connection.is_join_deferred |= awaits_replay;
-        let omitted_sender_id = (!connection.receives_own_messages).then_some(connection_id);
-        let replay = (start != Start::Now).then(|| Replay::new(client, start, &accepted_targets, omitted_sender_id));
+        let recipient = (connection_id, connection.receives_own_messages);
+        let replay = (start != Start::Now).then(|| Replay::new(client, start, &accepted_targets, recipient));
         self.subscribers.add_subscriber(client, replay);
         let record_count = accepted_targets.len().div_ceil(MAX_TARGETS_PER_RECORD).max(1);
         let mut chunks = accepted_targets.chunks(MAX_TARGETS_PER_RECORD);
