@@ -195,6 +195,10 @@ impl Subscribers {
 }
 
 impl ReplayOutput for Subscribers {
+    fn compute_max_page_bytes(&self, output: &mut dyn Output, client: ClientKey) -> usize {
+        output.get_receive_space(client).map_or(0, |space| self.pool.compute_max_unread_bytes(space))
+    }
+
     fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage) -> usize {
         self.replay_poll_at = Time(0);
         self.replays.get_mut(&client).map_or(0, |replay| replay.deliver_page(output, &mut self.pool, page))

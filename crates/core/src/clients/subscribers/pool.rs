@@ -4,6 +4,9 @@ use crate::ReceiveSpace;
 
 /// The pool is this part of the receive budget.
 const BUDGET_DIVISOR: usize = 4;
+/// The most unread bytes that a replay causes, unless a message is larger.
+const MAX_UNREAD_BYTES: usize = 2 << 20;
+const SHORT_MEMORY_UNREAD_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -22,9 +25,13 @@ impl Pool {
             && queued_bytes > (2 * pool_bytes).saturating_sub(self.used_bytes) / self.replay_count.max(1)
     }
 
-    /// Whether replays must leave few events unread. The pool does not count, because smaller pages would keep it full.
-    pub fn is_memory_short(&self, space: ReceiveSpace) -> bool {
-        space.total_bytes.saturating_sub(self.used_bytes) > space.budget_bytes / BUDGET_DIVISOR
+    /// Returns how many bytes one replay may leave unread. Those of all replays fit another quarter of the budget.
+    /// The pool does not count as short memory, because smaller pages would keep it full.
+    pub fn compute_max_unread_bytes(&self, space: ReceiveSpace) -> usize {
+        let quarter_bytes = space.budget_bytes / BUDGET_DIVISOR;
+        let is_memory_short = space.total_bytes.saturating_sub(self.used_bytes) > quarter_bytes;
+        let share_bytes = if is_memory_short { 0 } else { quarter_bytes / self.replay_count.max(1) };
+        share_bytes.clamp(SHORT_MEMORY_UNREAD_BYTES, MAX_UNREAD_BYTES).min(space.limit_bytes / 2)
     }
 }
 

@@ -22,9 +22,6 @@ use crate::{ClientKey, CopyBacklog, Output, ReceiveSpace, ResumptionFailure, Tim
 
 /// A reader may pause for `history_ms`, and at least this long.
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most unread bytes that a replay causes, unless a message is larger.
-const MAX_UNREAD_BYTES: usize = 2 << 20;
-const SHORT_MEMORY_UNREAD_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReplayPhase {
@@ -67,8 +64,7 @@ pub(crate) struct Replay {
 
 /// Returns how many bytes the reader may get now, which is 0 while it has over half of what a replay may leave unread.
 fn compute_page_bytes(space: ReceiveSpace, pool: &Pool) -> usize {
-    let max_unread_bytes = if pool.is_memory_short(space) { SHORT_MEMORY_UNREAD_BYTES } else { MAX_UNREAD_BYTES };
-    let max_unread_bytes = max_unread_bytes.min(space.limit_bytes / 2);
+    let max_unread_bytes = pool.compute_max_unread_bytes(space);
     if space.unread_bytes <= max_unread_bytes / 2 { (max_unread_bytes - space.unread_bytes).max(1) } else { 0 }
 }
 

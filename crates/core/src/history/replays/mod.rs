@@ -49,6 +49,9 @@ pub(crate) struct ReplayPage<'a> {
 
 /// Receives the results of replays.
 pub(crate) trait ReplayOutput {
+    /// Returns the present limit of a page, which can have fallen since the client's `max_page_bytes` was set.
+    fn compute_max_page_bytes(&self, output: &mut dyn Output, client: ClientKey) -> usize;
+
     /// Returns the `max_page_bytes` of the next page. Zero pauses the replay.
     fn deliver_page(&mut self, output: &mut dyn Output, client: ClientKey, page: &ReplayPage<'_>) -> usize;
 
@@ -160,6 +163,8 @@ impl Replays {
                 frames.clear();
                 match self.messages.as_ref().filter(|each| replay.has_page_in(round_number, each.span)) {
                     Some(messages) => {
+                        replay.max_page_bytes =
+                            replay.max_page_bytes.min(output.compute_max_page_bytes(context.output, client));
                         let max_cost = MAX_DELIVERED_BYTES_PER_POLL - work_bytes;
                         work_bytes += replay.take_page(&context.config.tuning, messages, &mut frames, max_cost)
                     }
