@@ -273,6 +273,8 @@ pub(crate) enum ControlRecord {
     AcknowledgeFloor(AckFloor),
     /// A client waits for a confirmation, so the confirmation rounds of the near future are urgent.
     ExpediteRounds,
+    /// The daemon holds every unreleased safe payload up to this id. It needs protocol version 9.
+    AcknowledgePayloads(Slot, u64),
 }
 
 impl ControlRecord {

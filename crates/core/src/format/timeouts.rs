@@ -71,6 +71,10 @@ impl Timeouts {
 
 /// Late leaves, and changes of a daemon's state.
 impl Timeouts {
+    /// A daemon gets offers of safe payloads if its acknowledgements are this much older than those of most others.
+    pub const SAFE_OFFER_DELAY: Timeout = Timeout::from_millis(10);
+    /// The least time between two offers to one daemon.
+    pub const SAFE_OFFER_INTERVAL: Timeout = Timeout::from_millis(5);
     /// A leaf is late by this much more than twice the others' delay, and the length of its path.
     pub const LATE_MARGIN: Timeout = Timeout::from_millis(25);
     /// That margin for a leaf that has just lost data.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ordercast_wire::frame::peek_frame;
 
 use super::late_acks::LateAcks;
+use super::safe_offers::SafeOffers;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::format::checked_frame::{decode_message, write_message};
@@ -76,6 +77,7 @@ pub(super) struct Follower {
     pub upstream: Upstream,
     source: Source,
     late_acks: LateAcks,
+    pub safe_offers: SafeOffers,
     /// The number of the first feed. A later attachment to another upstream ends this role.
     pub first_number: u64,
     pub status: FeedStatus,
@@ -90,6 +92,7 @@ impl Follower {
         Self {
             source: Source::new(feeder, upstream.incarnation, number, ring.log.aru),
             late_acks: LateAcks::default(),
+            safe_offers: SafeOffers::default(),
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
@@ -177,6 +180,7 @@ impl Follower {
         self.upstream.exchange.send_urgent_messages(context);
         if is_serving {
             self.upstream.serve_daemons(context, &self.status.conditions);
+            self.safe_offers.poll_output(context, &self.upstream, &self.ring.config);
         }
         self.upstream.exchange.send_messages(context);
         self.ring.trim_log(self.upstream.replicated.applied_seq, true);

@@ -24,6 +24,7 @@ mod member;
 mod meter;
 pub(crate) mod origin_exchange;
 mod requests;
+mod safe_offers;
 mod submitted_records;
 mod succession;
 mod transfer;
@@ -40,6 +41,7 @@ use crate::format::dynamic_settings::DynamicSettings;
 use crate::format::host_list::HostList;
 use crate::format::item_index::ItemIndex;
 use crate::format::messages::item_recovery::ItemRequest;
+use crate::format::messages::safe_offer::{SafeOffer, SafeReceipt};
 use crate::format::messages::transfer::get_first_transfer_number;
 use crate::format::record::ControlRecord;
 use crate::format::ring_config::{Peer, RingConfig};
@@ -417,6 +419,25 @@ impl Replica {
         } else if let Some(chunk) = read_chunk(&upstream.replicated, &mut upstream.exchange, request.cursor) {
             context.send_control(source, &Control::ItemChunk(chunk));
         }
+    }
+
+    pub fn handle_safe_receipt(&mut self, context: &mut Context, receipt: SafeReceipt) {
+        if let Stage::Follower(follower) = &mut self.stage {
+            follower.safe_offers.handle_receipt(context, receipt);
+        }
+        if let Some(upstream) = self.get_upstream_mut()
+            && let Some(record) = upstream.replicated.sequencer.build_payload_ack(&receipt)
+        {
+            upstream.control_records.push_record(record);
+        }
+        context.wake_now();
+    }
+
+    /// See [`SafeOffers::poll_own_offer`](safe_offers::SafeOffers::poll_own_offer).
+    #[inline]
+    pub fn poll_own_offer(&mut self, context: &mut Context, held_id: u64) -> Option<(SafeOffer, Vec<SocketAddr>)> {
+        let Stage::Follower(follower) = &mut self.stage else { return None };
+        follower.safe_offers.poll_own_offer(context, &follower.upstream, &follower.ring.config, held_id)
     }
 
     pub fn handle_decision(&mut self, context: &mut Context, config: RingConfig) {

@@ -293,6 +293,7 @@ impl Sequencer {
             ControlRecord::AcknowledgeFloor(floor) => {
                 self.record_acks(&Vec::from_iter(floor.iterate_acks().map(|(slot, each)| (slot, each, each))))
             }
+            ControlRecord::AcknowledgePayloads(slot, id) => self.record_held_payloads(slot, id),
             ControlRecord::ChangeState(change, attachments) => {
                 let is_for_active = matches!(change, StateChange::Suspend(_) | StateChange::Demote(_));
                 let slots = attachments

@@ -10,7 +10,7 @@
 //!
 //! Nothing waits behind a claim, because its connection's renewals in other elections would expire there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -23,7 +23,8 @@ use super::elections::Elections;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
-use crate::format::record::RecordType;
+use crate::format::messages::safe_offer::{SafeOffer, SafeReceipt};
+use crate::format::record::{ControlRecord, RecordType};
 use crate::format::routing::Route;
 use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix, TAIL_EXCHANGE_VERSION};
 
@@ -69,6 +70,15 @@ pub(crate) struct SafeMessages {
     has_stated_quorum: bool,
     /// Ends with the last release.
     released: SafePrefix,
+    /// The last payload of each daemon that holds more than its stream has acknowledged. It is empty before protocol
+    /// version 9, whose snapshot has it.
+    #[serde(skip)]
+    pub(super) held_ids: BTreeMap<Slot, u64>,
+}
+
+/// The release of a claim implies that every active daemon has consumed the earlier item with its fencing token.
+fn may_be_claim(body: &[u8]) -> bool {
+    Route::decode(body).is_ok_and(|route| route.iterate_names().any(|name| name.ends_with(GROUP_SUFFIX.as_bytes())))
 }
 
 fn has_group(body: &[u8], group: &str) -> bool {
@@ -83,6 +93,11 @@ impl SafeMessages {
 
     pub(super) fn get_released_id(&self) -> u64 {
         self.released.id
+    }
+
+    /// Returns the id of the last unreleased message.
+    pub fn get_last_id(&self) -> Option<u64> {
+        self.unreleased.back().map(|message| message.id)
     }
 
     pub(super) fn is_payload_waiting(&self, id: PayloadId) -> bool {
@@ -305,6 +320,60 @@ impl Sequencer {
         })
     }
 
+    /// Returns the position up to which the log shows that the daemon in `slot` holds the safe payloads.
+    pub fn get_held_position(&self, slot: Slot) -> u64 {
+        self.acked_positions[usize::from(slot)].max(self.safe.held_ids.get(&slot).copied().unwrap_or(0))
+    }
+
+    /// Returns an offer for the daemon in `slot`, with the unreleased messages after `held_id`. They end at `max_bytes`, and
+    /// before any that only a stream may deliver.
+    pub fn build_safe_offer(&self, timestamp: u64, slot: Slot, held_id: u64, mut max_bytes: usize) -> SafeOffer {
+        let SafeMessages { ref unreleased, change_position, released, .. } = self.safe;
+        let (daemon, previous_id) = (self.get_daemon(slot), held_id.max(released.id));
+        let messages = unreleased.range(unreleased.partition_point(|message| message.id <= previous_id)..);
+        let payloads = messages.map_while(|UnreleasedMessage { id, body, .. }| {
+            max_bytes = max_bytes.checked_sub(body.len())?;
+            (!may_be_claim(body)).then(|| (*id, body.clone()))
+        });
+        SafeOffer {
+            incarnation: daemon.identity.incarnation,
+            timestamp,
+            change_position,
+            consumed_position: daemon.consumed_position,
+            previous_id,
+            payloads: payloads.collect(),
+        }
+    }
+
+    /// Returns the record for `receipt`, unless the log has that already. Its sender can be ahead of this replica's log.
+    pub fn build_payload_ack(&self, receipt: &SafeReceipt) -> Option<ControlRecord> {
+        let slot =
+            self.find_slot(receipt.incarnation).filter(|&slot| self.get_held_position(slot) < receipt.held_id)?;
+        Some(ControlRecord::AcknowledgePayloads(slot, receipt.held_id))
+    }
+
+    /// An `id` from the previous daemon in `slot` is below the first position of the present one.
+    pub(super) fn record_held_payloads(&mut self, slot: Slot, id: u64) {
+        if self.all_daemons.contains(slot) && self.get_held_position(slot) < id && id <= self.position {
+            self.safe.held_ids.insert(slot, id);
+        }
+    }
+
+    /// Returns the lowest [`Self::get_held_position`] of the active daemons. Only their streams can acknowledge a change.
+    fn compute_held_floor(&mut self) -> u64 {
+        self.safe.held_ids.retain(|&slot, id| *id > self.acked_positions[usize::from(slot)]);
+        if self.safe.held_ids.is_empty() || self.acked_floor < self.safe.change_position {
+            return self.acked_floor;
+        }
+        let mut floor = self.position;
+        for (slot, &acked_position) in (0..).zip(&self.acked_positions) {
+            if acked_position < floor && !self.suspended_daemons.contains(slot) {
+                floor = floor.min(self.get_held_position(slot));
+            }
+        }
+        floor
+    }
+
     fn can_release_through(&self, position: u64) -> bool {
         self.has_quorum && self.safe.unreleased.front().is_some_and(|message| message.required_position <= position)
     }
@@ -319,8 +388,9 @@ impl Sequencer {
             self.confirm_membership_change();
         }
         self.confirm_safe_messages();
-        if !self.has_release_awaiting_round() {
-            self.release_safe_messages_through(self.acked_floor);
+        let held_floor = self.compute_held_floor();
+        if self.can_release_through(held_floor) && !self.needs_round_before_release() {
+            self.release_safe_messages_through(held_floor);
         }
     }
 

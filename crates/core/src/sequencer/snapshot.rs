@@ -9,6 +9,7 @@ use super::*;
 use crate::VersionRange;
 use crate::format::datagram::Identity;
 use crate::format::host_list::HostListRecord;
+use crate::format::messages::safe_offer::SAFE_OFFER_VERSION;
 use crate::format::version::decode_versioned;
 
 #[derive(Serialize, Deserialize)]
@@ -127,7 +128,11 @@ impl Sequencer {
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let version = self.get_settings().protocol_version;
         let mut output = vec![version];
-        append_versioned(&mut output, version, self);
+        if version >= SAFE_OFFER_VERSION {
+            append_versioned(&mut output, version, &(self, &self.safe.held_ids));
+        } else {
+            append_versioned(&mut output, version, self);
+        }
         output
     }
 
@@ -135,7 +140,12 @@ impl Sequencer {
     pub fn decode_snapshot(bytes: &[u8], supported_versions: VersionRange) -> Result<Self, Malformed> {
         let (&version, state) =
             bytes.split_first().filter(|&(&version, _)| supported_versions.contains(version)).ok_or(Malformed)?;
-        let mut sequencer: Self = decode_versioned(state, VersionRange { min: version, max: version })?;
+        let versions = VersionRange { min: version, max: version };
+        let (mut sequencer, held_ids): (Self, _) = match version >= SAFE_OFFER_VERSION {
+            true => decode_versioned(state, versions)?,
+            false => (decode_versioned(state, versions)?, Default::default()),
+        };
+        sequencer.safe.held_ids = held_ids;
         sequencer.rebuild_indexes();
         Ok(sequencer)
     }

@@ -27,6 +27,7 @@ use crate::format::item::{
     MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
+use crate::format::messages::safe_offer::{SafeOffer, SafeReceipt};
 use crate::format::readiness::Readiness;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::restore_detection::Watermark;
@@ -164,6 +165,23 @@ impl Delivery {
     #[inline]
     pub fn find_complete_position(&self) -> Option<u64> {
         (!self.has_failed && !self.groups.has_state_views()).then_some(self.position)
+    }
+
+    /// Returns the id of the last safe payload.
+    pub fn get_held_id(&self) -> u64 {
+        self.safe_payloads.get_held_id()
+    }
+
+    /// Stores the payloads of `offer`, and returns the answer. A process that is behind its own past has none.
+    pub fn handle_safe_offer(&mut self, offer: &SafeOffer, is_link_slow: bool) -> Option<SafeReceipt> {
+        let consumed_position = self.get_consumed_position();
+        if self.has_failed || offer.consumed_position > consumed_position {
+            return None;
+        }
+        let held_id = self.safe_payloads.store_offer(offer)?;
+        let accepts_payloads = !is_link_slow && self.safe_payloads.has_offer_capacity();
+        let SafeOffer { incarnation, timestamp, .. } = *offer;
+        Some(SafeReceipt { incarnation, timestamp, held_id, consumed_position, accepts_payloads })
     }
 
     /// Queues `frame`, which must not skip an item, for [`Self::consume_items`].

@@ -10,12 +10,16 @@ use ordercast_wire::lease::GROUP_SUFFIX;
 
 use crate::clients::tail::TailLog;
 use crate::format::datagram::Malformed;
+use crate::format::message_checksum::is_message_checksum_valid;
+use crate::format::messages::safe_offer::SafeOffer;
 use crate::format::messages::tail_exchange::LogSummary;
 use crate::format::routing::Route;
 use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix, StreamEnd};
 
 /// The capacity that the frame buffer keeps when a small message follows a large one.
 const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
+/// A daemon that stores this much takes payloads only from its stream. No offer frees any.
+const MAX_OFFERED_BYTES: usize = 16 << 20;
 
 /// Replaces `frame` with the frame for clients that has `body` after `position`.
 pub(super) fn write_event(frame_type: u8, position: u64, body: &[u8], frame: &mut Vec<u8>) {
@@ -77,12 +81,48 @@ impl SafePayloads {
         let releases = freed_payloads.filter(|&(id, body)| id > self.released.id && !is_election_message(body));
         self.record_release(releases.last().map_or(0, |(id, _)| id));
         self.discard_before(oldest_id);
+        self.insert_payload(id, body);
+    }
+
+    /// The stream's copy replaces an offered one, because the checks for a diverged replica cover only streams.
+    #[inline]
+    fn insert_payload(&mut self, id: u64, body: &[u8]) {
         let start = self.discarded_bytes + self.bodies.get_size() as u64;
         self.bodies.get_tail().extend_from_slice(body);
-        let index = self.index.len() - self.index.iter().rev().take_while(|payload| payload.id > id).count();
-        let min_offset = self.index.get(index).map_or(start, |successor| successor.min_offset);
-        self.index.insert(index, StoredPayload { id, range: start..start + body.len() as u64, min_offset });
+        let range = start..start + body.len() as u64;
+        let index = self.index.partition_point(|payload| payload.id < id);
+        match self.index.get_mut(index) {
+            Some(offered) if offered.id == id => offered.range = range,
+            successor => {
+                let min_offset = successor.map_or(start, |successor| successor.min_offset);
+                self.index.insert(index, StoredPayload { id, range, min_offset })
+            }
+        }
         self.held.id = self.held.id.max(id);
+    }
+
+    pub fn get_held_id(&self) -> u64 {
+        self.held.id
+    }
+
+    pub fn has_offer_capacity(&self) -> bool {
+        self.bodies.get_size() < MAX_OFFERED_BYTES
+    }
+
+    /// Stores those payloads of `offer` that continue `held`, which thus stays a prefix, and returns its id. The result is
+    /// `None` unless this daemon is active under the offer's change, because a suspended one can lack earlier payloads.
+    pub fn store_offer(&mut self, offer: &SafeOffer) -> Option<u64> {
+        if offer.change_position != self.held.change_position || self.is_suspended {
+            return None;
+        }
+        if offer.previous_id <= self.held.id && self.has_offer_capacity() {
+            for (id, body) in offer.payloads.iter().take_while(|(_, body)| is_message_checksum_valid(body)) {
+                if *id > self.held.id {
+                    self.insert_payload(*id, body);
+                }
+            }
+        }
+        Some(self.held.id)
     }
 
     /// Iterates over the ids and bodies, oldest first.
@@ -158,3 +198,6 @@ impl SafePayloads {
         self.discarded_bytes = end;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -17,6 +17,7 @@ use crate::format::messages::log::{ForwardedRecords, MissingFragments, Shortcut}
 use crate::format::messages::origin::OriginMessage;
 use crate::format::messages::probes::{CheckMessage, LatenessReport, Ping, QueueProbe, RoundQuery};
 use crate::format::messages::reformation::{ReformationMessage, WitnessRequest};
+use crate::format::messages::safe_offer::{SafeOffer, SafeReceipt};
 use crate::format::messages::tail_exchange::{LogReply, LogRequest};
 use crate::format::messages::token::Token;
 use crate::format::record::StopReport;
@@ -252,6 +253,9 @@ pub(crate) enum Control {
     /// From a daemon whose generation has at least protocol version 9, and no working ring.
     LogRequest(LogRequest),
     LogReply(Box<LogReply>),
+    /// From a follower whose generation has at least protocol version 9.
+    SafeOffer(SafeOffer),
+    SafeReceipt(SafeReceipt),
 }
 
 impl Control {

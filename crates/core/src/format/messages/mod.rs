@@ -10,6 +10,7 @@ pub(crate) mod log;
 pub(crate) mod origin;
 pub(crate) mod probes;
 pub(crate) mod reformation;
+pub(crate) mod safe_offer;
 pub(crate) mod tail_exchange;
 pub(crate) mod token;
 pub(crate) mod transfer;

@@ -4,6 +4,7 @@ mod cpu_reports;
 mod history;
 mod origin_messages;
 mod replacement_survey;
+mod safe_receipts;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -396,6 +397,8 @@ impl Participant {
             {
                 context.send_control(source, &Control::RoundReply(query))
             }
+            (Control::SafeOffer(offer), _) => self.answer_safe_offer(context, &offer, &[source]),
+            (Control::SafeReceipt(receipt), _) => self.replica.handle_safe_receipt(context, receipt),
             (Control::RoundReply(query), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_round_reply(query))
             }
@@ -523,6 +526,7 @@ impl Participant {
                 self.replica.retire_before(context, self.delivery.ring.as_ref().map_or(0, |ring| ring.epoch));
             }
         }
+        self.answer_own_offer(context);
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
         clients.record_send_delay(context.get_real_time(), delay);

@@ -18,6 +18,7 @@ mod pushes;
 mod refills;
 mod resubmission;
 mod retention;
+mod safe_offers;
 mod setup;
 mod shortcuts;
 mod silent_leaves;
