@@ -100,7 +100,7 @@ impl Recorder {
     fn record_inline_message(&mut self, context: &Context, (position, body): &(u64, Bytes)) {
         // The entry's checksum has just been verified, but a safe message has waited since its own.
         if self.records_log {
-            let body = Some(&body[..]).filter(|body| is_message_checksum_valid(body));
+            let body = Some(&body[..]).filter(|body| self.store.is_enabled() && is_message_checksum_valid(body));
             self.record_message(context, Shard::Log, *position, &[], body);
         }
         self.last_message_position = *position;

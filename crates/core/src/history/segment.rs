@@ -96,11 +96,22 @@ impl Segment {
         }
     }
 
-    /// Allocates what `previous` has needed, so that a steady load causes no reallocation.
-    pub fn reserve_like(&mut self, previous: &Segment) {
+    /// Allocates what `previous` has needed, so that a steady load causes no reallocation. It uses `spare_buffer`, a result
+    /// of [`Self::into_buffer`], if that has the right capacity.
+    pub fn reserve_like(&mut self, previous: &Segment, spare_buffer: Vec<u8>) {
+        let body_bytes = previous.bodies.len().next_power_of_two().min(SEGMENT_BYTES);
+        if spare_buffer.capacity() == body_bytes {
+            self.bodies = spare_buffer;
+        }
         self.rows.reserve_exact(previous.rows.len() + previous.rows.len() / 4);
         self.holders.reserve_exact(previous.holders.len() + previous.holders.len() / 4);
-        self.bodies.reserve_exact(previous.bodies.len().next_power_of_two().min(SEGMENT_BYTES));
+        self.bodies.reserve_exact(body_bytes);
+    }
+
+    /// Returns the empty allocation of the bodies, unless it exceeds [`SEGMENT_BYTES`].
+    pub fn into_buffer(mut self) -> Vec<u8> {
+        self.bodies.clear();
+        if self.bodies.capacity() <= SEGMENT_BYTES { self.bodies } else { Vec::new() }
     }
 
     /// Frees the spare capacity, unless that is small.

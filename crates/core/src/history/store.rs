@@ -35,6 +35,9 @@ struct SegmentList {
 pub(crate) struct HistoryStore {
     lists: BTreeMap<Shard, SegmentList>,
     memory_bytes: usize,
+    /// That of the last discarded segment of an open shard, for the next segment. The allocator would return its pages
+    /// to the kernel. `memory_bytes` omits it.
+    spare_buffer: Vec<u8>,
     /// The result of the last [`Self::enforce_limits`]. `None` until then.
     limit_bytes: Option<usize>,
     /// When the recording began, or the last discarded message was applied.
@@ -120,6 +123,7 @@ impl HistoryStore {
     pub(super) fn close_shard(&mut self, shard: Shard) {
         let list = self.lists.get_mut(&shard).expect("the shard is open");
         (list.is_open, self.expires_at) = (false, Time(0));
+        self.spare_buffer = Vec::new();
         let mut last = list.segments.pop_back().expect("a list is not empty");
         self.memory_bytes -= last.get_memory_bytes();
         if !last.span.is_empty() {
@@ -169,7 +173,7 @@ impl HistoryStore {
                 || (now - segment.times[0]) * SEGMENTS_PER_DURATION > duration)
         {
             let mut next = Segment::new(now, last_position);
-            next.reserve_like(segment);
+            next.reserve_like(segment, std::mem::take(&mut self.spare_buffer));
             segment.truncate_span(last_position);
             segment.shrink_capacity();
             self.memory_bytes += segment.get_memory_bytes();
@@ -310,7 +314,8 @@ impl HistoryStore {
         self.memory_bytes -= first.get_memory_bytes();
         self.start_time = self.start_time.max(last_position.map(|_| first.times[1]));
         self.expired_position = self.expired_position.max(last_position.unwrap_or(first.span.through));
-        match last_position.filter(|_| list.is_open) {
+        let is_open = list.is_open;
+        match last_position.filter(|_| is_open) {
             _ if !list.segments.is_empty() => {}
             Some(position) => {
                 let mut rest = Segment::new(now, position);
@@ -319,6 +324,9 @@ impl HistoryStore {
                 list.segments.push_back(rest);
             }
             None => _ = self.lists.remove(&shard),
+        }
+        if is_open {
+            self.spare_buffer = first.into_buffer();
         }
     }
 
@@ -343,6 +351,8 @@ impl HistoryStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::history::segment::SEGMENT_BYTES;
+    use crate::transcript::Environment;
 
     /// Returns a full store, with one segment for each message. Its time is its position.
     fn build_store(messages: impl Iterator<Item = (Shard, u64)>) -> HistoryStore {
@@ -354,6 +364,26 @@ mod tests {
             store.insert_segment(shard, segment);
         }
         store
+    }
+
+    /// Bug 2480.
+    #[test]
+    fn full_store_reuses_the_buffer_of_its_oldest_segment() {
+        let (mut environment, mut store) = (Environment::default(), HistoryStore::default());
+        environment.config.tuning.history_bytes = 4 * SEGMENT_BYTES;
+        let (context, body) = (&mut environment.create_context(), vec![0; SEGMENT_BYTES]);
+        store.open_shard(context.now, Shard::Log, 0);
+        for position in 1..=8 {
+            let spare_address = (store.spare_buffer.capacity() > 0).then(|| store.spare_buffer.as_ptr());
+            assert_eq!(spare_address.is_some(), position > 4, "position = {position}");
+            let entry = Entry { position, previous_position: position - 1, holders: &[], body: &body };
+            store.push_entry(context, Shard::Log, entry);
+            let address = store.get_open_segment(Shard::Log).get_entry(0).body.as_ptr();
+            assert!(spare_address.is_none_or(|each| each == address) && store.spare_buffer.capacity() == 0);
+            store.enforce_limits(context, None, 0);
+        }
+        store.close_shard(Shard::Log);
+        assert_eq!(store.spare_buffer.capacity(), 0);
     }
 
     /// Bug 4101.

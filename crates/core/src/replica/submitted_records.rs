@@ -22,6 +22,8 @@ pub(super) struct SubmittedRecords {
     lost_offset: usize,
     /// The size of `records` after the last removal.
     retained_bytes: usize,
+    /// The highest recent size of `records`. Each removal lowers it by a sixteenth.
+    peak_bytes: usize,
     /// The epoch, and the number of this replica's feed. The path to the log loses no record while both stay the same.
     path: (u32, Option<u64>),
 }
@@ -69,8 +71,10 @@ impl SubmittedRecords {
                 retained_bytes += range.len();
             }
         }
+        // `retained_bytes` varies with each token visit, and a reallocation causes page faults.
+        self.peak_bytes = self.records.len().max(self.peak_bytes - self.peak_bytes / 16);
         self.records.truncate(retained_bytes);
-        self.records.shrink_to(4 * (retained_bytes + MIN_GROWTH_BYTES));
+        self.records.shrink_to(4 * self.peak_bytes.max(MIN_GROWTH_BYTES));
         self.retained_bytes = retained_bytes;
     }
 }
