@@ -5,7 +5,8 @@
 //! On a host whose cores are all busy, the queue forms in the processes with a lower priority instead. The daemon then
 //! waits for a core longer than it runs, which is the second signal. See `journal/cpu-contention.md`.
 //!
-//! Invariant: a daemon that stays within its budget of batches sends at once, whatever those signals show.
+//! Invariant: a daemon that stays within its budget of batches sends at once, whatever those signals show. Only a backlog
+//! of unapplied entries paces its streams even then.
 
 use std::time::Duration;
 
@@ -119,9 +120,21 @@ impl Context<'_> {
     /// The square root minimizes the sum of all steps' waits for a given total of batches.
     #[inline]
     pub fn get_batch_interval(&self, batch_cost: usize) -> Duration {
-        let interval_ns = self.batch_pacer.base_interval.as_nanos() as f32 * (batch_cost as f32).sqrt();
-        Duration::from_nanos(interval_ns as u64).min(self.get_duration(Timeouts::MAX_BATCH_DELAY))
+        scale_interval(self.batch_pacer.base_interval, batch_cost).min(self.get_duration(Timeouts::MAX_BATCH_DELAY))
     }
+
+    /// The least interval of a stream's batches during a backlog of unapplied entries. It ignores the budget, and can
+    /// exceed [`Timeouts::MAX_BATCH_DELAY`], because that backlog delays all daemons and ends in refusals.
+    #[inline]
+    pub fn get_backlog_interval(&self, batch_cost: usize) -> Duration {
+        let max_interval = self.get_duration(Timeouts::MAX_BATCH_DELAY) * 3 / 2;
+        scale_interval(self.batch_pacer.backlog_interval, batch_cost).min(max_interval)
+    }
+}
+
+#[inline]
+fn scale_interval(base_interval: Duration, batch_cost: usize) -> Duration {
+    Duration::from_nanos((base_interval.as_nanos() as f32 * (batch_cost as f32).sqrt()) as u64)
 }
 
 #[cfg(test)]

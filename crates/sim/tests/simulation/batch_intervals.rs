@@ -15,8 +15,12 @@ fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
     run_with_overrides(&format!("message_rate={message_rate}"), &format!("tunnel.packet_ns={tunnel_packet_ns}"))
 }
 
-/// Each argument has `KEY=VALUE` pairs, separated by spaces.
 fn run_with_overrides(workload_text: &str, profile_text: &str) -> LoadReport {
+    run_with_replica_count(15, workload_text, profile_text)
+}
+
+/// Each text has `KEY=VALUE` pairs, separated by spaces.
+fn run_with_replica_count(replica_count: usize, workload_text: &str, profile_text: &str) -> LoadReport {
     let parse_overrides = |text: &str| Vec::from_iter(text.split(' ').map(|each| each.parse::<Override>().unwrap()));
     let workload_overrides = parse_overrides(&format!(
         "daemon_count=30 {workload_text} membership_change_rate=0 fault=[] slow_reader=[] warmup_s=0.3 duration_s=0.3"
@@ -27,7 +31,7 @@ fn run_with_overrides(workload_text: &str, profile_text: &str) -> LoadReport {
         workload: Workload::load(&path, &workload_overrides).unwrap(),
         profile: HostProfile::load_preset("delay-only", &profile_overrides).unwrap(),
         ring_size: Some(3),
-        replica_count: Some(15),
+        replica_count: Some(replica_count),
         drain_timeout: Duration::from_secs(5),
         resuming_host_count: 0,
         is_checked: true,
@@ -80,4 +84,17 @@ fn safe_message_starts_a_batch_early_within_the_budget() {
     let report = run_with_overrides("message_rate=10000 group_class.0.safe_share=0.5", "tunnel.packet_ns=120000");
     let (median_ms, batch_rate) = (report.path.stage_ms["intake"].p50, report.replica.batch_rate[0]);
     assert!(median_ms < 0.9 && batch_rate < 4000.0, "median_ms = {median_ms}, batch_rate = {batch_rate}");
+}
+
+/// Bug 2480. Each member has 40 leaves, each with 160 sends/s, and needs more than its core. Intervals of 25 ms are 1,600
+/// batches/s.
+#[test]
+fn member_with_a_backlog_paces_its_streams_and_its_leaves_requests() {
+    let report = run_with_replica_count(
+        3,
+        "daemon_count=123 client_count=246 message_rate=20000 payload_bytes=[{min=2000,max=2000,weight=1}]",
+        "daemon.applied_item_ns=26000 daemon.sent_packet_ns=100000",
+    );
+    let (stream_rate, leaf_rate) = (report.path.batch_rate["ring_member"]["stream"], report.leaf.batch_rate[0]);
+    assert!(stream_rate < 2000.0 && leaf_rate < 90.0, "stream_rate = {stream_rate}, leaf_rate = {leaf_rate}");
 }

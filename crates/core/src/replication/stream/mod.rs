@@ -177,7 +177,8 @@ impl Streams {
         let (now, stream_count) = (context.now, self.streams.len());
         context.batch_pacer.update_interval(now, apply_lag);
         let min_spacing = context.config.tuning.stream_batch_spacing * self.get_timer_factor();
-        let spacing = min_spacing.max(context.get_batch_interval(2 * stream_count) / stream_count.max(1) as u32);
+        let interval = context.get_batch_interval(2 * stream_count).max(context.get_backlog_interval(2 * stream_count));
+        let spacing = min_spacing.max(interval / stream_count.max(1) as u32);
         let burst = spacing * 2 * stream_count as u32;
         self.batch_clock = self.batch_clock.max(Time(now.0.saturating_sub(burst.as_nanos() as u64)));
         let is_paced = self.batch_clock + burst / 4 > now;
@@ -197,6 +198,11 @@ impl Streams {
             let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
+                    // The polls of a backlog are long. Their unused spacing must not make the streams count as unpaced,
+                    // because each leaf would then send every request at once.
+                    if !apply_lag.is_zero() {
+                        self.batch_clock = self.batch_clock.max(now);
+                    }
                     context.wake_now();
                 } else if self.batch_clock <= now {
                     stream.channel.send_data(context);
