@@ -108,6 +108,8 @@ fn each_rule_of_the_exchange_is_necessary() {
         (CHANGES, TailExchangeRule::CutNeedsActiveVote),
         (CHANGES, TailExchangeRule::CutHasLastChange),
         (CHANGES, TailExchangeRule::MinorityDeliversOnlyReleases),
+        (CHANGES, TailExchangeRule::OfferContinuesPrefix),
+        (CHANGES, TailExchangeRule::OfferNeedsLastChange),
     ];
     for (stream, rule) in cases {
         assert_property_fails(TailExchangeModel { stream, removed_rule: Some(rule) });

@@ -339,6 +339,7 @@ impl Sequencer {
             incarnation: daemon.identity.incarnation,
             timestamp,
             change_position,
+            confirmed_position: released.change_position,
             consumed_position: daemon.consumed_position,
             previous_id,
             payloads: payloads.collect(),

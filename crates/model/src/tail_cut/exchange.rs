@@ -6,6 +6,8 @@
 //! - Restarted daemons complete the quorum of any other subset, so a suspended daemon can be the only voter (bug 2503).
 //! - The other survivors are late. They take part in the exchange only after the voters have delivered their tails.
 //! - The voters are either all listed in `hosts`, or all non-voters, which no change lists as active (bug 2500).
+//!
+//! A daemon can also get a payload ahead of its stream, by an *offer*.
 
 use stateright::{Model, Property};
 
@@ -35,6 +37,10 @@ pub enum TailExchangeRule {
     CutHasLastChange,
     /// Without a cut, a tail has no unreleased message.
     MinorityDeliversOnlyReleases,
+    /// A daemon stores an offered payload only if it holds the earlier unreleased ones.
+    OfferContinuesPrefix,
+    /// It also must have consumed the last change.
+    OfferNeedsLastChange,
 }
 
 /// The bounds of one exhaustive search.
@@ -48,6 +54,7 @@ pub struct TailExchangeModel {
 pub enum TailExchangeAction {
     Stream(TailCutAction),
     ConfirmChange,
+    Offer { index: usize, id: u8 },
 }
 
 /// What one survivor knows, from its own stream and from the others.
@@ -141,6 +148,17 @@ struct Outcome {
 impl TailExchangeModel {
     fn has_rule(&self, rule: TailExchangeRule) -> bool {
         self.removed_rule != Some(rule)
+    }
+
+    /// Returns the payload that the daemon at `index` can store from an offer.
+    fn find_offered_id(&self, state: &TailCutState, index: usize) -> Option<u8> {
+        let daemon = &state.daemons[index];
+        let has_last_change = daemon.change_number == state.change_number
+            && Log::new(state, index).release.change_number >= state.release.change_number;
+        let is_accepted = contains_bit(state.active_daemons & daemon.active_daemons, index)
+            && (has_last_change || !self.has_rule(TailExchangeRule::OfferNeedsLastChange));
+        let mut ids = state.unreleased.iter().map(|&(id, _)| id).filter(|&id| is_accepted && id > daemon.held_id);
+        if self.has_rule(TailExchangeRule::OfferContinuesPrefix) { ids.next() } else { ids.next_back() }
     }
 
     fn merge_log(&self, log: &mut Log, other: Log) {
@@ -333,6 +351,8 @@ impl Model for TailExchangeModel {
             && is_majority(state.active_daemons)
             && iterate_daemons(state.active_daemons).all(has_change);
         actions.extend(can_confirm.then_some(TailExchangeAction::ConfirmChange));
+        let find_offer = |index| Some(TailExchangeAction::Offer { index, id: self.find_offered_id(state, index)? });
+        actions.extend((0..DAEMON_COUNT).filter_map(find_offer));
         let mut stream_actions = Vec::new();
         self.stream.actions(state, &mut stream_actions);
         stream_actions.retain(|&action| !can_confirm || action != TailCutAction::Release);
@@ -344,8 +364,13 @@ impl Model for TailExchangeModel {
             return self.stream.next_state(state, action);
         }
         let mut state = state.clone();
-        state.release.change_number = state.change_number;
-        state.emit_item(Item::Confirmation(state.release), ALL_DAEMONS);
+        if let TailExchangeAction::Offer { index, id } = action {
+            state.daemons[index].held_id = id;
+            state.daemons[index].held_ids |= 1 << id;
+        } else {
+            state.release.change_number = state.change_number;
+            state.emit_item(Item::Confirmation(state.release), ALL_DAEMONS);
+        }
         Some(state)
     }
 

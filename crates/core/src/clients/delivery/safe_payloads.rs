@@ -115,7 +115,9 @@ impl SafePayloads {
         if offer.change_position != self.held.change_position || self.is_suspended {
             return None;
         }
-        if offer.previous_id <= self.held.id && self.has_offer_capacity() {
+        // A survivor needs the confirmation, which precedes these payloads in the stream, to recognize an outdated cut.
+        let has_confirmation = offer.confirmed_position <= self.released.change_position;
+        if has_confirmation && offer.previous_id <= self.held.id && self.has_offer_capacity() {
             for (id, body) in offer.payloads.iter().take_while(|(_, body)| is_message_checksum_valid(body)) {
                 if *id > self.held.id {
                     self.insert_payload(*id, body);

@@ -14,6 +14,8 @@ pub(crate) struct SafeOffer {
     pub timestamp: u64,
     /// That of the last [`MembershipChange`](crate::format::tail::MembershipChange) in the sender's log.
     pub change_position: u64,
+    /// That of the last change that the log has confirmed, or that a release has followed.
+    pub confirmed_position: u64,
     /// See [`Watermark::consumed_position`](crate::format::restore_detection::Watermark::consumed_position).
     pub consumed_position: u64,
     /// No unreleased message is between this id and the first of `payloads`.

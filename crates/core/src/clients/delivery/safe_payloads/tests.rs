@@ -10,8 +10,16 @@ fn build_body(id: u64) -> Vec<u8> {
 
 fn build_offer(previous_id: u64, ids: &[u64]) -> SafeOffer {
     let payloads = ids.iter().map(|&id| (id, build_body(id).into())).collect();
-    let change_position = CHANGE_POSITION;
-    SafeOffer { incarnation: 1, timestamp: 0, change_position, consumed_position: 0, previous_id, payloads }
+    let (change_position, confirmed_position) = (CHANGE_POSITION, 0);
+    SafeOffer {
+        incarnation: 1,
+        timestamp: 0,
+        change_position,
+        confirmed_position,
+        consumed_position: 0,
+        previous_id,
+        payloads,
+    }
 }
 
 /// Returns a daemon's state with payload 10.
@@ -48,6 +56,15 @@ fn held_payloads_stay_a_prefix() {
     offer.payloads[1].1 = vec![0; 12].into();
     assert_eq!(payloads.store_offer(&offer), Some(20));
     assert_eq!(list_ids(&payloads), [10, 20]);
+}
+
+#[test]
+fn no_payload_overtakes_the_confirmation_of_a_change() {
+    let mut payloads = build_payloads(false);
+    let offer = SafeOffer { confirmed_position: CHANGE_POSITION, ..build_offer(10, &[20]) };
+    assert_eq!(payloads.store_offer(&offer), Some(10));
+    payloads.record_release(10);
+    assert_eq!(payloads.store_offer(&offer), Some(20));
 }
 
 #[test]
