@@ -110,15 +110,16 @@ func (c *channel) pollEvent() (Event, error) {
 // writeRequest returns nil once the socket has the whole frame. After errIncomplete, the caller must repeat the call
 // until it has another result. After any other error, the request never takes effect.
 func (c *channel) writeRequest(r *request) error {
+	frameType := r.frame[lengthBytes]
 	if r.writtenBytes == 0 {
-		if err := c.admitRequest(r.frame[lengthBytes]); err != nil {
+		if err := c.admitRequest(frameType); err != nil {
 			return err
 		}
 	}
 	err := c.writeFrame(r)
 	if err == nil {
-		c.hasSubscribed = c.hasSubscribed || r.frame[lengthBytes] == subscribeFrame
-		c.hasJoined = c.hasJoined || c.hasSubscribed || r.frame[lengthBytes] == joinFrame
+		c.hasSubscribed = c.hasSubscribed || frameType == subscribeFrame || frameType == resubscribeFrame
+		c.hasJoined = c.hasJoined || c.hasSubscribed || frameType == joinFrame
 		c.requestCount++
 		c.sentBytes += uint64(requestOverheadBytes + len(r.frame) - headerBytes)
 		return nil

@@ -3,6 +3,7 @@ package ordercast
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"time"
 )
@@ -29,18 +30,25 @@ type attemptResult struct {
 	err     error
 }
 
+func drawRandomID() (id uint64, err error) {
+	if err = binary.Read(rand.Reader, binary.LittleEndian, &id); err != nil {
+		return 0, fmt.Errorf("ordercast: cannot generate a random id: %w", err)
+	}
+	return id, nil
+}
+
 func newConnector(o options, notifier *notifier) (connector, error) {
 	o.capabilities |= capabilityClaims | capabilityLeaseDenials
 	if o.resumes {
-		o.capabilities |= capabilityResending
+		o.capabilities |= capabilityResending | capabilityLeftTargets
 	}
 	if o.name == "" {
 		// The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
-		var randomBytes [8]byte
-		if _, err := rand.Read(randomBytes[:]); err != nil {
-			return connector{}, fmt.Errorf("ordercast: cannot generate a client name: %w", err)
+		id, err := drawRandomID()
+		if err != nil {
+			return connector{}, err
 		}
-		o.name = fmt.Sprintf("client-%x", randomBytes)
+		o.name = fmt.Sprintf("client-%016x", id)
 	}
 	return connector{options: o, notifier: notifier, retryDelay: minRetryDelay}, nil
 }

@@ -17,19 +17,22 @@ const (
 )
 
 const (
-	helloFrame       = 0x01
-	sendFrame        = 0x03
-	joinFrame        = 0x04
-	leaveFrame       = 0x05
-	flushFrame       = 0x06
-	subscribeFrame   = 0x07
-	unsubscribeFrame = 0x08
-	predecessorFrame = 0x09
-	windowFrame      = 0x0a
+	helloFrame        = 0x01
+	sendFrame         = 0x03
+	joinFrame         = 0x04
+	leaveFrame        = 0x05
+	flushFrame        = 0x06
+	subscribeFrame    = 0x07
+	unsubscribeFrame  = 0x08
+	predecessorFrame  = 0x09
+	windowFrame       = 0x0a
+	trackedLeaveFrame = 0x0b
+	resubscribeFrame  = 0x0c
 
 	protocolVersion      = 1
 	socketTransport      = 0
 	lengthBytes          = 4
+	leaveIDBytes         = 8
 	headerBytes          = lengthBytes + 1
 	requestOverheadBytes = 128
 )
@@ -46,6 +49,7 @@ const (
 	capabilityResending     = 1 << 8
 	capabilityLeaseDenials  = 1 << 9
 	capabilityReceiveWindow = 1 << 10
+	capabilityLeftTargets   = 1 << 11
 
 	plainCapabilities = capabilityDenials | capabilitySingleProcess | capabilityBacklog | capabilityBacklogFile |
 		capabilityTail | capabilityGrant | capabilitySubscriptions | capabilityReceiveWindow

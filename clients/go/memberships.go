@@ -20,7 +20,9 @@ type memberships struct {
 	// pendingJoins are the groups that the current connection has yet to join.
 	pendingJoins []Target
 	// unanswered counts the accepted joins whose view or refusal the application has not received.
-	unanswered  map[Target]joinCounts
+	unanswered map[Target]joinCounts
+	// leftGroups have a repeated leave, and no own view yet. The view of an earlier leave can answer their join.
+	leftGroups  map[Target]bool
 	joinWindow  int
 	isRejoining bool
 }
@@ -47,6 +49,7 @@ func (m *memberships) startRejoin() {
 	m.isRejoining = len(groups) > 0
 	m.unanswered = map[Target]joinCounts{}
 	m.refusedGroups = map[Target]bool{}
+	m.leftGroups = map[Target]bool{}
 }
 
 // isJoined returns whether the application's latest request for group is a join that is not known to be refused.
@@ -90,6 +93,12 @@ func (m *memberships) recordJoin(group Target) {
 	m.unanswered[group] = counts
 }
 
+// recordLeftGroup is recordJoin for a group that the current connection has only for the messages before its leave.
+func (m *memberships) recordLeftGroup(group Target) {
+	m.leftGroups[group] = true
+	m.recordJoin(group)
+}
+
 // isSupersededView returns whether view is an own join view that a leave and another join follow. It requires an
 // earlier handleEvent.
 func (m *memberships) isSupersededView(view *View) bool {
@@ -108,15 +117,17 @@ func (m *memberships) handleEvent(event Event, ownID uint64) (group Target, isRe
 		group = event.Prefix
 		m.recordRefusal(group)
 	case *Subscribed:
-		m.recordAnswer(event.Prefix)
+		m.recordAcceptance(event.Prefix)
 	case *Unsubscribed:
 		group = event.Prefix
+		m.recordLeave(group)
 	case *View:
 		if len(event.Snapshot) > 0 {
-			m.recordAnswer(Group(event.Group))
+			m.recordAcceptance(Group(event.Group))
 		} else if event.Cause == CauseLeave && containsMember(event.Changed, ownID) {
 			// A refusal can overtake the views of an earlier join and leave.
 			group = Group(event.Group)
+			m.recordLeave(group)
 		}
 	}
 	if _, isUnanswered := m.unanswered[group]; isUnanswered {
@@ -135,6 +146,17 @@ func (m *memberships) hasPrefix() bool {
 		}
 	}
 	return false
+}
+
+func (m *memberships) recordAcceptance(group Target) {
+	delete(m.leftGroups, group)
+	m.recordAnswer(group)
+}
+
+func (m *memberships) recordLeave(group Target) {
+	if m.leftGroups[group] {
+		m.recordAcceptance(group)
+	}
 }
 
 func (m *memberships) recordRefusal(group Target) {

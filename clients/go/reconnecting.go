@@ -55,7 +55,10 @@ func NewReconnectingConnection(optionList ...Option) (*ReconnectingConnection, e
 	c.elections = newElections(&c.monitor.notifier, c.queueEvent)
 	if options.resumes {
 		c.sends.keepsFrames = true
-		c.resumer = &resumer{resumption: resumption{unansweredLeaves: map[Target]uint64{}}}
+		c.resumer = &resumer{resumption: resumption{unansweredLeaves: map[Target]leave{}}}
+		if c.resumer.lastLeaveID, err = drawRandomID(); err != nil {
+			return nil, err
+		}
 	}
 	return c, nil
 }
@@ -229,7 +232,7 @@ func (c *ReconnectingConnection) recordLoss(channel *channel) error {
 	err := channel.checkDenials(channel.reportedDenialCount)
 	if c.resumer != nil {
 		c.resumer.formerDenialCount += channel.reportedDenialCount
-		c.resumer.handleEnd(channel, len(c.memberships.joinIndices) > 0, c.connector.options.receivesOwnMessages)
+		c.resumer.handleEnd(channel, &c.memberships, c.connector.options.receivesOwnMessages)
 	}
 	c.elections.withdrawCandidacies()
 	c.queueEvent(&ConnectionLost{channel.ending, c.sends.handleEnd(&channel.session)})
@@ -263,7 +266,7 @@ func (c *ReconnectingConnection) pollConnector() (Event, error) {
 	if c.resumer != nil {
 		// It must hold the decoded events of an ended connection, and the rest in its socket.
 		c.resumer.readAhead.maxEventBytes = channel.getMaxReadAheadBytes()
-		c.resumer.openConnection(&c.memberships, &c.sends)
+		c.resumer.openConnection(channel, &c.memberships, &c.sends)
 	}
 	_ = c.submitPendingJoins(channel, false)
 	return &Connected{channel.member}, nil

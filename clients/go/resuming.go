@@ -111,7 +111,7 @@ func (c *ReconnectingConnection) flushResuming(ctx context.Context) error {
 		err := m.runRequest(ctx, true, func() (err error) {
 			if channel, err = c.prepareRequest(); err == nil {
 				awaitedBytes = channel.sentBytes
-			} else if err == errReconnecting && c.sends.isEmpty() && len(c.memberships.joinIndices) == 0 {
+			} else if err == errReconnecting && c.sends.isEmpty() && !r.hasTargets(&c.memberships) {
 				return nil
 			}
 			return err

@@ -17,8 +17,12 @@ type resumption struct {
 	start Start
 	// isSubscribed is whether the current connection subscribes, so that it gets a cursor while its groups are idle.
 	isSubscribed bool
-	// unansweredLeaves has the sendID of each leave without a view. The messages up to that view are still due.
-	unansweredLeaves map[Target]uint64
+	// unansweredLeaves has the leaves without a view. The messages up to that view are still due.
+	unansweredLeaves map[Target]leave
+	// lastLeaveID counts up from a random value, because the cluster has the leaves of all clients in one table.
+	lastLeaveID uint64
+	// isTrackingLeaves is whether the current connection has the capability left_targets.
+	isTrackingLeaves bool
 	// targetBytes is an upper bound of the size of the next subscription.
 	targetBytes int
 	// formerIDs are those of the latest ended connections that have sent, if the client ignores its own messages.
@@ -36,14 +40,22 @@ type change struct {
 	frame  []byte
 }
 
+// leave precedes the send sendID.
+type leave struct {
+	sendID  uint64
+	leaveID uint64
+}
+
 func isElection(target Target) bool {
 	group, isGroup := target.(Group)
 	return isGroup && strings.HasSuffix(string(group), electionSuffix)
 }
 
 // openConnection queues the first requests of a connection. The past of an election has no use, so it is joined later.
-func (r *resumption) openConnection(m *memberships, sends *sendLog) {
+func (r *resumption) openConnection(c *channel, m *memberships, sends *sendLog) {
+	r.isTrackingLeaves = c.capabilities&capabilityLeftTargets != 0
 	var targets []Target
+	var leaveIDs []uint64
 	for _, target := range m.pendingJoins {
 		m.recordJoin(target)
 		if isElection(target) {
@@ -53,14 +65,17 @@ func (r *resumption) openConnection(m *memberships, sends *sendLog) {
 		}
 	}
 	m.pendingJoins = nil
-	for target, sendID := range r.unansweredLeaves {
-		m.recordJoin(target)
+	for target, leave := range r.unansweredLeaves {
+		m.recordLeftGroup(target)
 		targets = append(targets, target)
-		r.changes = append(r.changes, change{sendID, encodeChange(target, false)})
+		if r.isTrackingLeaves {
+			leaveIDs = append(leaveIDs, leave.leaveID)
+		}
+		r.changes = append(r.changes, change{leave.sendID, r.encodeChange(target, false)})
 	}
 	sort.SliceStable(r.changes, func(i, j int) bool { return r.changes[i].sendID < r.changes[j].sendID })
 	if r.isSubscribed = len(targets) > 0; r.isSubscribed {
-		r.openingFrames = append(r.openingFrames, encodeSubscribe(r.start, targets...))
+		r.openingFrames = append(r.openingFrames, encodeResubscribe(r.start, targets, leaveIDs))
 	} else {
 		r.start = StartNow()
 	}
@@ -69,9 +84,21 @@ func (r *resumption) openConnection(m *memberships, sends *sendLog) {
 	}
 }
 
-func (r *resumption) handleEnd(c *channel, hasTargets, receivesOwnMessages bool) {
+func (r *resumption) encodeChange(target Target, isJoin bool) []byte {
+	if leave, isListed := r.unansweredLeaves[target]; isListed && r.isTrackingLeaves {
+		return encodeTrackedLeave(target, leave.leaveID)
+	}
+	return encodeChange(target, isJoin)
+}
+
+// hasTargets returns whether the next connection would join or subscribe, if only to repeat a leave.
+func (r *resumption) hasTargets(m *memberships) bool {
+	return len(m.joinIndices) > 0 || len(r.unansweredLeaves) > 0
+}
+
+func (r *resumption) handleEnd(c *channel, m *memberships, receivesOwnMessages bool) {
 	r.dueRequest, r.openingFrames, r.changes = request{}, nil, nil
-	if !hasTargets && len(r.unansweredLeaves) == 0 {
+	if !r.hasTargets(m) {
 		r.start = StartNow()
 	} else if r.isSubscribed && c.continuation.kind == startAfter {
 		r.start = c.continuation
@@ -122,13 +149,14 @@ func (r *resumption) recordChange(target Target, isJoin bool, sendID uint64, has
 	if isJoin {
 		delete(r.unansweredLeaves, target)
 	} else if !isElection(target) && (hasConnection || r.start != StartNow()) {
-		r.unansweredLeaves[target] = sendID
+		r.lastLeaveID++
+		r.unansweredLeaves[target] = leave{sendID, r.lastLeaveID}
 	}
 	if hasConnection && isJoin && !r.isSubscribed && !isElection(target) {
 		r.isSubscribed = true
 		r.changes = append(r.changes, change{sendID, encodeSubscribe(StartNow(), target)})
 	} else if hasConnection {
-		r.changes = append(r.changes, change{sendID, encodeChange(target, isJoin)})
+		r.changes = append(r.changes, change{sendID, r.encodeChange(target, isJoin)})
 	}
 }
 

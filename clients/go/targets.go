@@ -81,6 +81,27 @@ func encodeSubscribe(start Start, targets ...Target) []byte {
 	return encodeFrame(subscribeFrame, appendTargets(body, targets))
 }
 
+// encodeResubscribe is encodeSubscribe for targets whose last ones have the unanswered leaves leaveIDs. It omits the ids
+// that do not fit.
+func encodeResubscribe(start Start, targets []Target, leaveIDs []uint64) []byte {
+	if maxCount := (MaxTargetBytes - len(appendTargets(nil, targets))) / leaveIDBytes; len(leaveIDs) > maxCount {
+		leaveIDs = leaveIDs[len(leaveIDs)-maxCount:]
+	}
+	frame := encodeSubscribe(start, targets...)
+	if len(leaveIDs) == 0 {
+		return frame
+	}
+	body := binary.LittleEndian.AppendUint32(nil, uint32(len(leaveIDs)))
+	for _, leaveID := range leaveIDs {
+		body = binary.LittleEndian.AppendUint64(body, leaveID)
+	}
+	return encodeFrame(resubscribeFrame, append(body, frame[headerBytes:]...))
+}
+
+func encodeTrackedLeave(target Target, leaveID uint64) []byte {
+	return encodeFrame(trackedLeaveFrame, target.appendTarget(binary.LittleEndian.AppendUint64(nil, leaveID)))
+}
+
 // encodeChange returns the request that adds or removes target.
 func encodeChange(target Target, isJoin bool) []byte {
 	switch group, isGroup := target.(Group); {

@@ -19,6 +19,8 @@ export const FrameType = {
   unsubscribe: 0x08,
   predecessor: 0x09,
   window: 0x0a,
+  trackedLeave: 0x0b,
+  resubscribe: 0x0c,
   message: 0x10,
   view: 0x11,
   joinRefused: 0x12,
@@ -40,6 +42,7 @@ export const FrameType = {
 
 export const LENGTH_BYTES = 4;
 export const HEADER_BYTES = 5;
+export const LEAVE_ID_BYTES = 8;
 
 const PROTOCOL_VERSION = 1;
 const REQUEST_OVERHEAD_BYTES = 128;
@@ -48,7 +51,9 @@ const MAX_U32 = 2 ** 32 - 1;
 const CAPABILITIES = (1 << 0) | (1 << 2) | (1 << 5) | (1 << 6) | (1 << 7);
 // `claims` and `lease_denials`.
 const ELECTION_CAPABILITIES = (1 << 1) | (1 << 9);
-const RESENDING_CAPABILITY = 1 << 8;
+export const LEFT_TARGETS_CAPABILITY = 1 << 11;
+// `resending` and `left_targets`.
+const RESUMING_CAPABILITIES = (1 << 8) | LEFT_TARGETS_CAPABILITY;
 export const RECEIVE_WINDOW_CAPABILITY = 1 << 10;
 const DIRECT_ADDRESS_PREFIX = /^@[0-9a-f]{16}@/;
 const UNPAIRED_SURROGATE = /\p{Surrogate}/u;
@@ -112,7 +117,7 @@ export function encodeHello(fields: HelloFields, sendsClaims: boolean): Buffer {
   offset = frame.writeUInt32LE(limit ?? 0, offset);
   offset = frame.writeUInt8(nameBytes, offset);
   offset += frame.write(name ?? "", offset);
-  const extraCapabilities = (sendsClaims ? ELECTION_CAPABILITIES : 0) | (fields.resume ? RESENDING_CAPABILITY : 0);
+  const extraCapabilities = (sendsClaims ? ELECTION_CAPABILITIES : 0) | (fields.resume ? RESUMING_CAPABILITIES : 0);
   frame.writeUInt32LE(CAPABILITIES | RECEIVE_WINDOW_CAPABILITY | extraCapabilities, offset);
   return frame;
 }
@@ -193,16 +198,38 @@ function writePrefix(frame: Buffer, { text, shardIndex, shardCount }: Prefix, of
   return frame.writeUInt32LE(shardCount, frame.writeUInt32LE(shardIndex, writeName(frame, text, offset)));
 }
 
+function writeTarget(frame: Buffer, target: Target, offset: number): number {
+  if (target instanceof Prefix) return writePrefix(frame, target, frame.writeUInt8(1, offset));
+  return writeName(frame, target, frame.writeUInt8(0, offset));
+}
+
 export function encodeSubscribe(start: Start, targets: readonly Target[]): Buffer {
   const frame = allocateFrame(FrameType.subscribe, (typeof start === "string" ? 1 : 17) + measureTargets(targets));
   let offset = frame.writeUInt8(typeof start === "string" ? { now: 0, oldest: 2 }[start] : 1, HEADER_BYTES);
   if (typeof start !== "string") {
     offset = frame.writeBigUInt64LE(start.position, frame.writeBigUInt64LE(start.generation, offset));
   }
-  for (const target of targets) {
-    if (target instanceof Prefix) offset = writePrefix(frame, target, frame.writeUInt8(1, offset));
-    else offset = writeName(frame, target, frame.writeUInt8(0, offset));
-  }
+  for (const target of targets) offset = writeTarget(frame, target, offset);
+  return frame;
+}
+
+/** Like `encodeSubscribe`. The last of `targets` have the unanswered leaves `leaveIds`. It omits the ids that do not fit. */
+export function encodeResubscribe(start: Start, targets: readonly Target[], leaveIds: readonly Buffer[]): Buffer {
+  const leaveCount = Math.min(
+    leaveIds.length,
+    Math.floor((MAX_TARGET_BYTES - measureTargets(targets)) / LEAVE_ID_BYTES),
+  );
+  const subscribeFrame = encodeSubscribe(start, targets);
+  if (leaveCount === 0) return subscribeFrame;
+  const body = Buffer.concat([...leaveIds.slice(-leaveCount), subscribeFrame.subarray(HEADER_BYTES)]);
+  const frame = allocateFrame(FrameType.resubscribe, 4 + body.length);
+  body.copy(frame, frame.writeUInt32LE(leaveCount, HEADER_BYTES));
+  return frame;
+}
+
+export function encodeTrackedLeave(target: Target, leaveId: Buffer): Buffer {
+  const frame = allocateFrame(FrameType.trackedLeave, LEAVE_ID_BYTES + measureTargets([target]));
+  writeTarget(frame, target, HEADER_BYTES + leaveId.copy(frame, HEADER_BYTES));
   return frame;
 }
 

@@ -34,6 +34,8 @@ export class Memberships implements PendingFrames {
   /** The targets that the current connection has yet to join. */
   #pendingTargets = new Queue<Target>();
   readonly #unansweredJoins = new Map<string, UnansweredJoins>();
+  /** The keys of the repeated leaves, until their first own view. The view of an earlier leave can answer their join. */
+  readonly #leftKeys = new Set<string>();
   #joinWindow = MAX_JOIN_WINDOW;
   #isRejoining = false;
 
@@ -47,6 +49,7 @@ export class Memberships implements PendingFrames {
     this.#isRejoining = this.hasPendingFrame;
     this.#unansweredJoins.clear();
     this.#refusedKeys.clear();
+    this.#leftKeys.clear();
   }
 
   /** A request need not wait for the application to receive views, unless rejoins keep overflowing. */
@@ -92,6 +95,12 @@ export class Memberships implements PendingFrames {
     this.#unansweredJoins.set(key, joins);
   }
 
+  /** Like `recordJoin`, for a target that the current connection has only for the messages before its leave. */
+  recordLeftTarget(target: Target): void {
+    this.#leftKeys.add(getTargetKey(target));
+    this.recordJoin(target);
+  }
+
   /** The daemon has ended the connection as a slow reader. */
   handleOverflow(): void {
     if (this.#isRejoining) this.#joinWindow = Math.max(this.#joinWindow >> 2, 1);
@@ -104,10 +113,16 @@ export class Memberships implements PendingFrames {
       this.#recordAnswer(key);
       if (this.targets.has(key)) this.#refusedKeys.add(key);
     } else if (event.type === "subscribed" || (event.type === "view" && event.snapshot.length > 0)) {
+      this.#leftKeys.delete(key);
       this.#recordAnswer(key);
       return undefined;
-    } else if (event.type === "view") {
-      if (event.cause !== "leave" || !event.changed.some((member) => member.connectionId === ownId)) return undefined;
+    } else if (
+      event.type === "view" &&
+      (event.cause !== "leave" || !event.changed.some((member) => member.connectionId === ownId))
+    ) {
+      return undefined;
+    } else if (this.#leftKeys.delete(key)) {
+      this.#recordAnswer(key);
     }
     // A refusal can overtake the views of an earlier join and leave.
     if (this.#unansweredJoins.has(key)) return undefined;

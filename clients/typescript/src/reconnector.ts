@@ -398,7 +398,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#retryDelayMs = MIN_RETRY_DELAY_MS;
     this.#reportedFailure = undefined;
     this.#memberships.startRejoin();
-    this.#resumption?.openConnection();
+    this.#resumption?.openConnection(this.#channel.session);
     this.#queueEvent({ type: "connected", member });
     this.#channel.openConnection(this.#resumption ?? this.#memberships);
     this.#channel.advanceRequests();

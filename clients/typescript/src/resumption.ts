@@ -3,11 +3,21 @@
  * unordered sends and the leaves among them. It does no I/O.
  */
 
+import { randomBytes } from "node:crypto";
 import type { PendingFrames } from "./channel.js";
 import { ELECTION_SUFFIX } from "./elections.js";
 import { RefusedError } from "./errors.js";
 import type { Message } from "./events.js";
-import { encodeChange, encodeSubscribe, MAX_TARGET_BYTES, measureTargets } from "./frames.js";
+import {
+  encodeChange,
+  encodeResubscribe,
+  encodeSubscribe,
+  encodeTrackedLeave,
+  LEAVE_ID_BYTES,
+  LEFT_TARGETS_CAPABILITY,
+  MAX_TARGET_BYTES,
+  measureTargets,
+} from "./frames.js";
 import type { Memberships } from "./memberships.js";
 import { Queue } from "./queue.js";
 import type { SendLog } from "./send-log.js";
@@ -16,6 +26,14 @@ import { getTargetKey, type Start, type Target } from "./subscriptions.js";
 
 const MAX_CHANGE_COUNT = 1 << 17;
 const MAX_FORMER_ID_COUNT = 1024;
+
+/** A leave that precedes the send `sendId`. */
+interface Leave {
+  readonly sendId: number;
+  readonly target: Target;
+  /** It is random, because the cluster has the leaves of all clients in one table. */
+  readonly leaveId: Buffer;
+}
 
 function isElection(target: Target): boolean {
   return typeof target === "string" && target.endsWith(ELECTION_SUFFIX);
@@ -32,7 +50,9 @@ export class Resumption implements PendingFrames {
   /** The joins and leaves that it has yet to accept. Each precedes the send `sendId`. */
   #changes = new Queue<{ sendId: number; frame: Buffer }>();
   /** The leaves without a view, by key. The messages up to that view are still due. */
-  readonly #unansweredLeaves = new Map<string, { sendId: number; target: Target }>();
+  readonly #unansweredLeaves = new Map<string, Leave>();
+  /** Whether the current connection has the capability `left_targets`. */
+  #isTrackingLeaves = false;
   /** The ids of the latest ended connections, if the client does not receive its own messages. */
   readonly #formerIds: bigint[] = [];
   /** Whether the connection has subscribed, so that it gets a cursor while its groups are idle. */
@@ -71,7 +91,7 @@ export class Resumption implements PendingFrames {
 
   /** Returns whether a flush needs no connection. */
   isIdle(session: Session): boolean {
-    return this.sends.isConfirmed(session) && this.memberships.targets.size === 0;
+    return this.sends.isConfirmed(session) && !this.#hasTargets();
   }
 
   /** A later connection only has to send. */
@@ -81,13 +101,19 @@ export class Resumption implements PendingFrames {
   }
 
   /** It follows `Memberships.startRejoin`. */
-  openConnection(): void {
+  openConnection(session: Session): void {
     const { memberships, sends } = this;
+    this.#isTrackingLeaves = (session.capabilities & LEFT_TARGETS_CAPABILITY) !== 0;
     const leaves = this.#isClosing ? [] : [...this.#unansweredLeaves.values()];
     const joins = this.#isClosing ? [] : memberships.takePendingTargets();
-    const targets = [...joins.filter((target) => !isElection(target)), ...leaves.map(({ target }) => target)];
+    const targets = joins.filter((target) => !isElection(target));
     for (const target of targets) memberships.recordJoin(target);
-    for (const { sendId, target } of leaves) this.#changes.push({ sendId, frame: encodeChange("leave", target) });
+    for (const { sendId, target } of leaves) {
+      memberships.recordLeftTarget(target);
+      targets.push(target);
+      this.#changes.push({ sendId, frame: this.#encodeChange("leave", target) });
+    }
+    const leaveIds = this.#isTrackingLeaves ? leaves.map(({ leaveId }) => leaveId) : [];
     // The past of an election has no use, so it is joined later.
     for (const group of joins.filter(isElection)) {
       this.#changes.push({ sendId: sends.nextSendId, frame: encodeChange("join", group) });
@@ -95,7 +121,7 @@ export class Resumption implements PendingFrames {
     }
     this.#isSubscribed = targets.length > 0;
     this.#firstHeldId = this.#isSubscribed && this.start === "now" ? 0 : Infinity;
-    if (this.#isSubscribed) this.#openingFrames.push(encodeSubscribe(this.start, targets));
+    if (this.#isSubscribed) this.#openingFrames.push(encodeResubscribe(this.start, targets, leaveIds));
     else this.start = "now";
     if (sends.predecessorFrame !== undefined) this.#openingFrames.push(sends.predecessorFrame);
   }
@@ -104,7 +130,7 @@ export class Resumption implements PendingFrames {
   handleEnd(session: Session, connectionId: bigint): void {
     this.#openingFrames = [];
     this.#changes = new Queue();
-    if (this.memberships.targets.size + this.#unansweredLeaves.size === 0) this.start = "now";
+    if (!this.#hasTargets()) this.start = "now";
     else if (this.#isSubscribed) this.start = session.lastCursor ?? this.start;
     if (this.sends.predecessorFrame === undefined) this.#predecessorDenialCount = session.ownDenialCount;
     if (!this.receivesOwnMessages && this.#formerIds.push(connectionId) > MAX_FORMER_ID_COUNT) this.#formerIds.shift();
@@ -158,18 +184,31 @@ export class Resumption implements PendingFrames {
     if (type === "join") {
       this.#unansweredLeaves.delete(getTargetKey(target));
     } else if (!isElection(target) && (hasConnection || this.start !== "now")) {
-      this.#unansweredLeaves.set(getTargetKey(target), { sendId, target });
+      this.#unansweredLeaves.set(getTargetKey(target), { sendId, target, leaveId: randomBytes(LEAVE_ID_BYTES) });
     }
     if (!hasConnection) return;
     const isFirstJoin = type === "join" && !this.#isSubscribed && !isElection(target);
     this.#isSubscribed ||= isFirstJoin;
     if (isFirstJoin && !this.#isClosing) this.#firstHeldId = sendId;
-    this.#changes.push({ sendId, frame: isFirstJoin ? encodeSubscribe("now", [target]) : encodeChange(type, target) });
+    this.#changes.push({
+      sendId,
+      frame: isFirstJoin ? encodeSubscribe("now", [target]) : this.#encodeChange(type, target),
+    });
   }
 
   /** The connection no longer receives the target with `key`, and has no unanswered join of it. */
   handleRemoval(key: string): void {
     this.#unansweredLeaves.delete(key);
+  }
+
+  /** Returns whether the next connection would join or subscribe, if only to repeat a leave. */
+  #hasTargets(): boolean {
+    return this.memberships.targets.size + this.#unansweredLeaves.size > 0;
+  }
+
+  #encodeChange(type: "join" | "leave", target: Target): Buffer {
+    const leave = this.#isTrackingLeaves ? this.#unansweredLeaves.get(getTargetKey(target)) : undefined;
+    return leave === undefined ? encodeChange(type, target) : encodeTrackedLeave(target, leave.leaveId);
   }
 
   #isChangeDue(): boolean {

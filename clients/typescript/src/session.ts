@@ -50,6 +50,8 @@ export class Session {
   /** Set by the handshake. */
   member: Member | undefined;
   generation = 0n;
+  /** The bits that the daemon has granted. */
+  capabilities = 0;
   silenceTimeoutMs = Infinity;
   receiveLimitBytes = Infinity;
   /** The value of `bufferedBytes` at which the socket is no longer read. */
@@ -267,7 +269,8 @@ export class Session {
     this.silenceTimeoutMs = reader.readU32();
     const name = reader.readName();
     if (reader.remainingBytes === 0) throw new RangeError("WELCOME has no generation, which needs daemon 0.3.0");
-    const hasWindow = (reader.readU32() & RECEIVE_WINDOW_CAPABILITY) !== 0;
+    this.capabilities = reader.readU32();
+    const hasWindow = (this.capabilities & RECEIVE_WINDOW_CAPABILITY) !== 0;
     this.maxBufferedBytes = hasWindow ? 2 * this.receiveLimitBytes + WINDOW_BUFFER_BYTES : this.receiveLimitBytes;
     this.#nextWindowBytes = hasWindow ? WINDOW_UPDATE_BYTES : Infinity;
     this.generation = reader.readU64();

@@ -159,7 +159,8 @@ connection.send_blocking(Service::Agreed, &["depot/7"], b"delivered exactly once
 connection.close(None)?;
 "#)]
     pub fn resume(self, resumes: bool) -> Self {
-        let capabilities = (self.capabilities & !capability::RESENDING) | (capability::RESENDING * u32::from(resumes));
+        const CAPABILITIES: u32 = capability::RESENDING | capability::LEFT_TARGETS;
+        let capabilities = (self.capabilities & !CAPABILITIES) | (CAPABILITIES * u32::from(resumes));
         Self { resumes, capabilities, ..self }
     }
 

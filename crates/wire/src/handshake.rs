@@ -97,6 +97,8 @@ pub mod capability {
     pub const RESENDING: u32 = 256;
     /// The frame of [`window`](crate::window), on a socket. If it is granted, the client must write that frame.
     pub const RECEIVE_WINDOW: u32 = 1024;
+    /// The frames of [`leave`](crate::leave), together with [`SUBSCRIPTIONS`]. A client may use them only if they are granted.
+    pub const LEFT_TARGETS: u32 = 2048;
 }
 
 impl Hello<'_> {

@@ -8,6 +8,7 @@ pub mod event;
 pub mod frame;
 pub mod handshake;
 pub mod lease;
+pub mod leave;
 pub mod limits;
 pub mod predecessor;
 pub mod reader;

@@ -66,7 +66,7 @@ pub enum Target<'a> {
 }
 
 impl<'a> Target<'a> {
-    fn write(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write(&self, output: &mut Vec<u8>) {
         match self {
             Self::Group(group) => {
                 output.push(0);
@@ -79,7 +79,12 @@ impl<'a> Target<'a> {
         }
     }
 
-    fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+    /// Reads targets up to the end of `reader`.
+    pub(crate) fn read_list(mut reader: Reader<'a>) -> Result<Vec<Self>, DecodeError> {
+        std::iter::from_fn(|| (!reader.0.is_empty()).then(|| Self::read(&mut reader))).collect()
+    }
+
+    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         match reader.read_u8()? {
             0 => match reader.read_name("group name")? {
                 "" => Err(DecodeError::InvalidValue { field: "group name length", value: 0 }),
@@ -103,7 +108,7 @@ pub enum Start {
 }
 
 impl Start {
-    fn write(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write(&self, output: &mut Vec<u8>) {
         match self {
             Self::Now => output.push(0),
             Self::After(cursor) => {
@@ -115,7 +120,7 @@ impl Start {
         }
     }
 
-    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         match reader.read_u8()? {
             0 => Ok(Self::Now),
             1 => Ok(Self::After(Cursor { generation: reader.read_u64()?, position: reader.read_u64()? })),
@@ -154,12 +159,7 @@ impl<'a> SubscriptionRequest<'a> {
         let mut reader = Reader(body);
         match frame_type {
             SUBSCRIBE_FRAME => {
-                let start = Start::read(&mut reader)?;
-                let mut targets = Vec::new();
-                while !reader.0.is_empty() {
-                    targets.push(Target::read(&mut reader)?);
-                }
-                Ok(Self::Subscribe { start, targets })
+                Ok(Self::Subscribe { start: Start::read(&mut reader)?, targets: Target::read_list(reader)? })
             }
             UNSUBSCRIBE_FRAME => Prefix::read(&mut reader).map(Self::Unsubscribe),
             _ => Err(DecodeError::UnexpectedFrame(frame_type)),

@@ -49,7 +49,7 @@ proptest! {
     /// Mostly small bytes, which are valid as lengths, enumerations and UTF-8.
     #[test]
     fn decoders_accept_or_reject_any_body(
-        frame_type in prop_oneof![0x01..=0x09u8, 0x10..=0x1bu8, 0x20..=0x25u8],
+        frame_type in prop_oneof![0x01..=0x0cu8, 0x10..=0x1bu8, 0x20..=0x25u8],
         has_version: bool,
         body in vec(prop_oneof![6 => Just(0u8), 6 => 1..4u8, 1 => any::<u8>()], 0..60),
     ) {

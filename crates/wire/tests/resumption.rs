@@ -1,8 +1,9 @@
-//! Cursors, and the encodings of the capabilities `grant`, `subscriptions` and `resending`.
+//! Cursors, and the encodings of the capabilities `grant`, `subscriptions`, `resending` and `left_targets`.
 
 use ordercast_wire::DecodeError;
 use ordercast_wire::cursor::Cursor;
 use ordercast_wire::handshake::{Answer, Grant, Welcome};
+use ordercast_wire::leave::LeaveRequest;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{HistoryGap, Prefix, Start, SubscriptionEvent, SubscriptionRequest, Target};
@@ -36,6 +37,22 @@ fn requests_have_the_specified_encodings() {
     );
     let predecessor = Predecessor { generation: 7, connection_id: 1234 };
     assert_encoding(|frame| predecessor.write(frame), "11000000 09 0700000000000000 d204000000000000");
+}
+
+#[test]
+fn leaves_have_the_specified_encodings() {
+    let request = LeaveRequest::TrackedLeave { leave_id: 5, target: Target::Group("g") };
+    assert_encoding(|frame| request.write(frame), "0c000000 0b 0500000000000000 00 01 67");
+    let request =
+        LeaveRequest::Resubscribe { leave_ids: vec![5], start: Start::Oldest, targets: vec![Target::Group("g")] };
+    assert_encoding(|frame| request.write(frame), "11000000 0c 01000000 0500000000000000 02 00 01 67");
+}
+
+#[test]
+fn each_leave_id_needs_a_target() {
+    let mut frame = Vec::new();
+    LeaveRequest::Resubscribe { leave_ids: vec![5], start: Start::Now, targets: vec![] }.write(&mut frame);
+    assert_eq!(LeaveRequest::decode(&frame), Err(DecodeError::InvalidValue { field: "leave_count", value: 1 }));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Final
 
@@ -39,9 +39,10 @@ PROTOCOL_VERSION: Final = 1
 HELLO, SEND, JOIN, LEAVE, FLUSH = 0x01, 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE, SEND_DENIED, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15
 SUBSCRIBE, UNSUBSCRIBE, PREDECESSOR, WINDOW = 0x07, 0x08, 0x09, 0x0A
+TRACKED_LEAVE, RESUBSCRIBE = 0x0B, 0x0C
 SUBSCRIPTION, SUBSCRIPTION_REFUSED, REPLAYED, PROGRESS, HISTORY_UNAVAILABLE = 0x16, 0x17, 0x18, 0x19, 0x1A
 OUTCOME, LEASE_DENIED = 0x1B, 0x1C
-REQUEST_TYPES: Final = frozenset((SEND, JOIN, LEAVE, SUBSCRIBE, UNSUBSCRIBE))
+REQUEST_TYPES: Final = frozenset((SEND, JOIN, LEAVE, SUBSCRIBE, UNSUBSCRIBE, TRACKED_LEAVE, RESUBSCRIBE))
 WELCOME, REJECT, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x21, 0x23, 0x24, 0x25
 
 HEADER: Final = struct.Struct("<IB")
@@ -53,6 +54,8 @@ _TAIL_CAPABILITY: Final = 32
 _GRANT_CAPABILITY, SUBSCRIPTIONS_CAPABILITY, RESENDING_CAPABILITY = 64, 128, 256
 _LEASE_DENIALS_CAPABILITY: Final = 512
 RECEIVE_WINDOW_CAPABILITY: Final = 1024
+LEFT_TARGETS_CAPABILITY: Final = 2048
+LEAVE_ID_BYTES: Final = 8
 ID_PAIR: Final = struct.Struct("<QQ")
 _SHARD_FIELDS: Final = struct.Struct("<II")
 _POSITION_FIELDS: Final = struct.Struct("<Q?")
@@ -95,7 +98,7 @@ def encode_hello(
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
     capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _BACKLOG_FILE_CAPABILITY
     capabilities |= _TAIL_CAPABILITY | _GRANT_CAPABILITY | SUBSCRIPTIONS_CAPABILITY | RESENDING_CAPABILITY * resends
-    capabilities |= RECEIVE_WINDOW_CAPABILITY
+    capabilities |= RECEIVE_WINDOW_CAPABILITY | LEFT_TARGETS_CAPABILITY * resends
     capabilities |= (_CLAIMS_CAPABILITY | _LEASE_DENIALS_CAPABILITY) * sends_claims
     return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
@@ -169,9 +172,19 @@ def parse_start(after: Cursor | str | None) -> Start:
     return OLDEST if after == OLDEST else Cursor.parse(str(after))
 
 
-def encode_subscribe(start: Start, targets: Iterable[Target]) -> bytes:
+def encode_subscribe(start: Start, targets: Iterable[Target], leave_ids: Sequence[bytes] = ()) -> bytes:
+    """The last of `targets` have the unanswered leaves `leave_ids`. It omits the ids that do not fit."""
     encoded_start = b"\1" + ID_PAIR.pack(*start) if isinstance(start, Cursor) else b"\0" if start is None else b"\2"
-    return _encode_frame(SUBSCRIBE, encoded_start + encode_targets(targets))
+    encoded_targets = encode_targets(targets)
+    leave_count = min(len(leave_ids), (MAX_TARGET_BYTES - len(encoded_targets)) // LEAVE_ID_BYTES)
+    if leave_count == 0:
+        return _encode_frame(SUBSCRIBE, encoded_start + encoded_targets)
+    encoded_ids = struct.pack("<I", leave_count) + b"".join(leave_ids[-leave_count:])
+    return _encode_frame(RESUBSCRIBE, encoded_ids + encoded_start + encoded_targets)
+
+
+def encode_tracked_leave(target: Target, leave_id: bytes) -> bytes:
+    return _encode_frame(TRACKED_LEAVE, leave_id + _encode_target(target))
 
 
 def encode_change(target: Target, is_join: bool) -> bytes:

@@ -24,6 +24,8 @@ class Memberships:
         self._unanswered_joins: Counter[Target] = Counter()
         # By group, how many of those joins can have repeated an accepted one, so that they get no answer.
         self._repeated_joins: Counter[Target] = Counter()
+        # The groups of a repeated leave, until their first own view. An earlier leave's view can answer their join.
+        self._left_groups: set[Target] = set()
         self._join_window = _MAX_JOIN_WINDOW
         self._is_rejoining = False
 
@@ -32,6 +34,7 @@ class Memberships:
         self._unanswered_joins.clear()
         self._repeated_joins.clear()
         self._refused_groups.clear()
+        self._left_groups.clear()
 
     def is_joined(self, group: Target) -> bool:
         """Whether the application's latest request for `group` is a join that is not known to be refused."""
@@ -61,6 +64,11 @@ class Memberships:
             self._repeated_joins[group] += 1
         self._unanswered_joins[group] += 1
 
+    def record_left_group(self, group: Target) -> None:
+        """Like `record_join`, for a group that the current connection has only for the messages before its leave."""
+        self._left_groups.add(group)
+        self.record_join(group)
+
     def is_superseded_view(self, event: Event) -> bool:
         """Whether `event` is an own join view that a leave and another join follow. Call it after `handle_event`."""
         if type(event) is not View or not event.snapshot:
@@ -75,6 +83,7 @@ class Memberships:
         group: Target
         match event:
             case View(group=group, snapshot=[_, *_]) | Subscribed(prefix=group):
+                self._left_groups.discard(group)
                 self._record_answer(group)
                 return None
             case JoinRefused(group=group) | SubscriptionRefused(prefix=group):
@@ -85,9 +94,9 @@ class Memberships:
             case View(group=group, cause=ViewCause.LEAVE) if any(
                 each.connection_id == own_id for each in event.changed
             ):
-                pass
+                self._record_leave(group)
             case Unsubscribed(prefix=group):
-                pass
+                self._record_leave(group)
             case _:
                 return None
         if group in self._unanswered_joins:
@@ -95,6 +104,11 @@ class Memberships:
         if is_refused := group in self._refused_groups:
             self.record_change(group, is_join=False)
         return group, is_refused
+
+    def _record_leave(self, group: Target) -> None:
+        if group in self._left_groups:
+            self._left_groups.remove(group)
+            self._record_answer(group)
 
     def _record_answer(self, group: Target) -> None:
         self._unanswered_joins[group] -= 1

@@ -334,7 +334,7 @@ class Reconnector:
         session = self.channel._session
         event = ConnectionLost(cause, self._sends.handle_end(session))
         if self._resumption is not None:
-            self._resumption.handle_end(session, bool(self._memberships.groups), self._receives_own_messages)
+            self._resumption.handle_end(session, self._memberships, self._receives_own_messages)
         if isinstance(cause, DisconnectedError) and cause.reason is NoticeReason.SLOW_READER:
             self._memberships.handle_overflow()
         self._elections.withdraw_candidacies()
@@ -382,7 +382,7 @@ class Reconnector:
         self._memberships.start_rejoin()
         self._sends.start_connection()
         if self._resumption is not None:
-            self._resumption.open_connection(self._memberships, self._sends)
+            self._resumption.open_connection(self.channel._session, self._memberships, self._sends)
         member = self.channel.member
         event = Connected(member)
         # No signal handler can run between these two statements.

@@ -177,7 +177,8 @@ class Resumer(Reconnector):
         """
 
         def is_idle() -> bool:
-            return self._sends.is_empty() and not self._memberships.groups and not self._is_awaiting_cursor()
+            has_targets = self._resumption.has_targets(self._memberships)
+            return self._sends.is_empty() and not has_targets and not self._is_awaiting_cursor()
 
         while True:
             yield from self._restore_connection(deadline, is_idle)

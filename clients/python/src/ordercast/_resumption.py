@@ -1,5 +1,6 @@
 """What a resuming connection repeats on its next connection: one subscription, and the leaves. It does no I/O."""
 
+import os
 from collections import deque
 from typing import Final, NamedTuple
 
@@ -22,6 +23,14 @@ class Change(NamedTuple):
     frame: bytes
 
 
+class _Leave(NamedTuple):
+    """A leave that precedes the send `send_id`."""
+
+    send_id: int
+    leave_id: bytes
+    """It is random, because the cluster has the leaves of all clients in one table."""
+
+
 def _is_election(target: Target) -> bool:
     return isinstance(target, str) and target.endswith(GROUP_SUFFIX)
 
@@ -40,35 +49,45 @@ class Resumption:
         self._is_subscribed = False
         # The id of the first send after the current connection's subscription, if that has no start in the past.
         self._first_held_id: int | None = None
-        # The leaves without a view, each with its `send_id`. The messages up to that view are still due.
-        self._unanswered_leaves: dict[Target, int] = {}
+        # The leaves without a view. The messages up to that view are still due.
+        self._unanswered_leaves: dict[Target, _Leave] = {}
+        # Whether the current connection has the capability `left_targets`.
+        self._is_tracking_leaves = False
         # An upper bound of the size of the next subscription.
         self._target_bytes = 0
         # The ids of the latest ended connections, if the client does not receive its own messages.
         self._former_ids: deque[int] = deque(maxlen=_MAX_FORMER_ID_COUNT)
 
-    def open_connection(self, memberships: Memberships, sends: SendLog) -> None:
+    def open_connection(self, session: Session, memberships: Memberships, sends: SendLog) -> None:
         """The past of an election has no use, so it is joined later."""
         elections = list(filter(_is_election, memberships.pending_joins))
         targets = [target for target in memberships.pending_joins if not _is_election(target)]
-        targets += self._unanswered_leaves
         memberships.pending_joins.clear()
         for target in targets + elections:
             memberships.record_join(target)
+        for target in self._unanswered_leaves:
+            memberships.record_left_group(target)
+            targets.append(target)
+        self._is_tracking_leaves = bool(session.capabilities & _codec.LEFT_TARGETS_CAPABILITY)
+        leave_ids = [leave.leave_id for leave in self._unanswered_leaves.values() if self._is_tracking_leaves]
         # They are in the order of their ids.
         leaves = self._unanswered_leaves.items()
-        self.changes = deque(Change(send_id, _codec.encode_change(target, False)) for target, send_id in leaves)
+        self.changes = deque(Change(leave.send_id, self._encode_change(target, False)) for target, leave in leaves)
         self.changes += (Change(sends.next_send_id, _codec.encode_change(target, True)) for target in elections)
         self._is_subscribed, self.start = bool(targets), self.start if targets else None
         self._first_held_id = 0 if targets and self.start is None else None
-        self.opening_frames = deque([_codec.encode_subscribe(self.start, targets)] if targets else [])
+        self.opening_frames = deque([_codec.encode_subscribe(self.start, targets, leave_ids)] if targets else [])
         if sends.predecessor_frame is not None:
             self.opening_frames.append(sends.predecessor_frame)
 
-    def handle_end(self, session: Session, has_targets: bool, receives_own_messages: bool) -> None:
+    def has_targets(self, memberships: Memberships) -> bool:
+        """Whether the next connection would join or subscribe, if only to repeat a leave."""
+        return bool(memberships.groups or self._unanswered_leaves)
+
+    def handle_end(self, session: Session, memberships: Memberships, receives_own_messages: bool) -> None:
         self.changes.clear()
         self._first_held_id = None
-        if not has_targets and not self._unanswered_leaves:
+        if not self.has_targets(memberships):
             self.start = None
         elif self._is_subscribed:
             self.start = session.get_last_cursor() or self.start
@@ -96,12 +115,12 @@ class Resumption:
         if is_join:
             self._unanswered_leaves.pop(target, None)
         elif not _is_election(target) and (has_connection or self.start is not None):
-            self._unanswered_leaves[target] = send_id
+            self._unanswered_leaves[target] = _Leave(send_id, os.urandom(_codec.LEAVE_ID_BYTES))
         if has_connection and is_join and not self._is_subscribed and not _is_election(target):
             self._is_subscribed, self._first_held_id = True, send_id
             self.changes.append(Change(send_id, _codec.encode_subscribe(None, [target])))
         elif has_connection:
-            self.changes.append(Change(send_id, _codec.encode_change(target, is_join)))
+            self.changes.append(Change(send_id, self._encode_change(target, is_join)))
 
     def forget_targets(self) -> None:
         self._first_held_id = None
@@ -111,3 +130,8 @@ class Resumption:
     def handle_removal(self, target: Target) -> None:
         """The connection no longer receives `target`, and has no unanswered join of it."""
         self._unanswered_leaves.pop(target, None)
+
+    def _encode_change(self, target: Target, is_join: bool) -> bytes:
+        if self._is_tracking_leaves and (leave := self._unanswered_leaves.get(target)) is not None:
+            return _codec.encode_tracked_leave(target, leave.leave_id)
+        return _codec.encode_change(target, is_join)

@@ -206,7 +206,7 @@ class Session:
         if (frame_type := frame[LENGTH_BYTES]) in _codec.REQUEST_TYPES:
             self.sent_bytes += get_cost_bytes(frame)
             self.request_count += 1
-            if frame_type in (_codec.JOIN, _codec.SUBSCRIBE):
+            if frame_type in (_codec.JOIN, _codec.SUBSCRIBE, _codec.RESUBSCRIBE):
                 self.has_joined = True
 
     def _handle_frames(self, data: bytes) -> int:

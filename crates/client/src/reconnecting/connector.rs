@@ -40,14 +40,18 @@ pub struct Connector {
     retry_delay: Duration,
 }
 
+pub fn draw_random_id() -> io::Result<u64> {
+    let mut random_bytes = [0; 8];
+    getrandom(&mut random_bytes, GetRandomFlags::empty())?;
+    Ok(u64::from_le_bytes(random_bytes))
+}
+
 impl Connector {
     pub fn new(socket_path: Option<PathBuf>, mut options: ConnectOptions) -> io::Result<Self> {
         options.capabilities |= capability::CLAIMS | capability::LEASE_DENIALS;
         if options.name.is_none() {
             // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
-            let mut random_bytes = [0; 8];
-            getrandom(&mut random_bytes, GetRandomFlags::empty())?;
-            options.name = Some(format!("client-{:016x}", u64::from_le_bytes(random_bytes)));
+            options.name = Some(format!("client-{:016x}", draw_random_id()?));
         }
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;

@@ -26,6 +26,8 @@ pub struct Memberships {
     unanswered_joins: HashMap<Target, usize>,
     /// By group, how many of those joins can have repeated an accepted one, so that they get no answer.
     repeated_joins: HashMap<Target, usize>,
+    /// The groups of a repeated leave, until their first own view. The view of an earlier leave can answer their join.
+    left_groups: HashSet<Target>,
     /// The lower limit of `unanswered_joins` after a rejoin that has overflowed.
     reduced_join_window: Option<usize>,
     is_rejoining: bool,
@@ -39,6 +41,7 @@ impl Memberships {
         self.unanswered_joins.clear();
         self.repeated_joins.clear();
         self.refused_groups.clear();
+        self.left_groups.clear();
     }
 
     /// Whether the application's latest request for `group` is a join that is not known to be refused.
@@ -78,6 +81,12 @@ impl Memberships {
         *self.unanswered_joins.entry(group).or_default() += 1;
     }
 
+    /// Like [`Self::record_join`], for a group that the current connection has only for the messages before its leave.
+    pub fn record_left_group(&mut self, group: Target) {
+        self.left_groups.insert(group.clone());
+        self.record_join(group);
+    }
+
     /// Whether `event` is an own join view that a leave and another join follow. Call it after [`Self::handle_event`].
     pub fn is_superseded_view(&self, event: &Event) -> bool {
         let Event::View(view) = event else { return false };
@@ -92,11 +101,11 @@ impl Memberships {
     pub fn handle_event(&mut self, event: &Event, own_id: u64) -> Option<(Target, bool)> {
         let group = match event {
             Event::View(view) if !view.snapshot.is_empty() => {
-                self.record_answer(&view.group.as_str().into());
+                self.record_acceptance(&view.group.as_str().into());
                 return None;
             }
             Event::Subscribed { prefix, .. } => {
-                self.record_answer(&prefix.clone().into());
+                self.record_acceptance(&prefix.clone().into());
                 return None;
             }
             Event::JoinRefused { group, .. } => self.record_refusal(group.as_str().into()),
@@ -106,9 +115,9 @@ impl Memberships {
                 if view.cause == ViewCause::Leave
                     && view.changed.iter().any(|member| member.connection_id == own_id) =>
             {
-                view.group.as_str().into()
+                self.record_leave(view.group.as_str().into())
             }
-            Event::Unsubscribed { prefix, .. } => prefix.clone().into(),
+            Event::Unsubscribed { prefix, .. } => self.record_leave(prefix.clone().into()),
             _ => return None,
         };
         if self.unanswered_joins.contains_key(&group) {
@@ -128,6 +137,18 @@ impl Memberships {
 
     pub fn has_targets(&self) -> bool {
         !self.groups.is_empty()
+    }
+
+    fn record_acceptance(&mut self, group: &Target) {
+        self.left_groups.remove(group);
+        self.record_answer(group);
+    }
+
+    fn record_leave(&mut self, group: Target) -> Target {
+        if self.left_groups.remove(&group) {
+            self.record_answer(&group);
+        }
+        group
     }
 
     fn record_refusal(&mut self, group: Target) -> Target {

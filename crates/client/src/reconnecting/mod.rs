@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 #[cfg(feature = "tokio")]
 pub use asynchronous::AsyncReconnectingConnection;
-use connector::Connector;
+use connector::{Connector, draw_random_id};
 use elections::{Elections, read_clock};
 use memberships::Memberships;
 use read_ahead::ReadAhead;
@@ -127,7 +127,7 @@ impl ReconnectingConnection {
             views: options.tracks_views.then(Box::default),
             received_connection_id: 0,
             sends: SendLog::new(options.resumes),
-            resumption: options.resumes.then(Resumption::new),
+            resumption: options.resumes.then(draw_random_id).transpose()?.map(Resumption::new),
             read_ahead: ReadAhead::default(),
             connector: Connector::new(socket_path, options)?,
             connection: None,
@@ -324,7 +324,7 @@ impl ReconnectingConnection {
         let unknown_sends = self.sends.handle_end(&connection);
         if let Some(resumption) = &mut self.resumption {
             let receives_own_messages = self.connector.options.receives_own_messages;
-            resumption.handle_end(&connection, self.memberships.has_targets(), receives_own_messages);
+            resumption.handle_end(&connection, &self.memberships, receives_own_messages);
         }
         self.elections.withdraw_candidacies();
         self.elections.events.push_back(ReconnectingEvent::ConnectionLost { cause, unknown_sends });

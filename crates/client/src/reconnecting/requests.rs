@@ -271,7 +271,9 @@ while connection.get_fencing_token("dispatch").is_none() {
     pub(super) fn run_flush(&mut self, mut flush: impl FnMut(&mut Connection) -> Result<bool>) -> Result<bool> {
         let is_flushed = match self.run_request(|connection, _| flush(connection)) {
             Err(Error::Refused(Refusal::Reconnecting))
-                if self.sends.is_empty() && !self.memberships.has_targets() && !self.is_awaiting_cursor() =>
+                if self.sends.is_empty()
+                    && !self.is_awaiting_cursor()
+                    && self.resumption.as_ref().is_none_or(|each| !each.has_targets(&self.memberships)) =>
             {
                 true
             }

@@ -21,6 +21,8 @@ struct Change {
     send_id: u64,
     target: Target,
     is_join: bool,
+    /// That of a leave in [`Resumption::unanswered_leaves`].
+    leave_id: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -31,8 +33,10 @@ pub struct Resumption {
     is_subscribed: bool,
     /// Whether the current connection has asked for the awaited outcome. The subscription can fill its socket.
     has_requested_outcome: bool,
-    /// The leaves without a view, each with its `send_id`. The messages up to that view are still due.
-    unanswered_leaves: HashMap<Target, u64>,
+    /// The leaves without a view, each with its `send_id` and its own id. The messages up to that view are still due.
+    unanswered_leaves: HashMap<Target, (u64, u64)>,
+    /// It counts up from a random value, because the cluster has the leaves of all clients in one table.
+    last_leave_id: u64,
     /// The changes that the current connection has yet to accept.
     changes: VecDeque<Change>,
     /// An upper bound of the size of the next subscription.
@@ -42,12 +46,13 @@ pub struct Resumption {
 }
 
 impl Resumption {
-    pub fn new() -> Self {
+    pub fn new(last_leave_id: u64) -> Self {
         Self {
             start: Start::Now,
             is_subscribed: false,
             has_requested_outcome: false,
             unanswered_leaves: HashMap::new(),
+            last_leave_id,
             changes: VecDeque::new(),
             target_bytes: 0,
             former_ids: VecDeque::new(),
@@ -56,7 +61,7 @@ impl Resumption {
 
     /// Keeps only the request for the outcome, which the current connection must not repeat.
     pub fn forget_targets(&mut self) {
-        *self = Self { has_requested_outcome: self.has_requested_outcome, ..Self::new() };
+        *self = Self { has_requested_outcome: self.has_requested_outcome, ..Self::new(self.last_leave_id) };
     }
 
     /// Makes the first requests of `connection`. The past of an election has no use, so it is joined later.
@@ -69,25 +74,45 @@ impl Resumption {
         connection.require_capability(capability::SUBSCRIPTIONS | capability::RESENDING)?;
         let (elections, mut targets): (Vec<_>, Vec<_>) =
             memberships.pending_joins.drain(..).rev().partition(is_election);
-        targets.extend(self.unanswered_leaves.keys().cloned());
         targets.iter().chain(&elections).for_each(|target| memberships.record_join(target.clone()));
-        let leaves = self.unanswered_leaves.iter().map(|(target, &send_id)| (send_id, target.clone(), false));
-        let joins = elections.into_iter().map(|target| (sends.get_next_send_id(), target, true));
-        self.changes =
-            leaves.chain(joins).map(|(send_id, target, is_join)| Change { send_id, target, is_join }).collect();
+        self.changes.clear();
+        let mut leave_ids = Vec::new();
+        for (target, &(send_id, leave_id)) in &self.unanswered_leaves {
+            memberships.record_left_group(target.clone());
+            targets.push(target.clone());
+            leave_ids.push(leave_id);
+            self.changes.push_back(Change {
+                send_id,
+                target: target.clone(),
+                is_join: false,
+                leave_id: Some(leave_id),
+            });
+        }
+        let send_id = sends.get_next_send_id();
+        self.changes.extend(elections.into_iter().map(|target| Change {
+            send_id,
+            target,
+            is_join: true,
+            leave_id: None,
+        }));
         self.changes.make_contiguous().sort_by_key(|change| change.send_id);
         (self.is_subscribed, self.has_requested_outcome) = (!targets.is_empty(), false);
         if self.is_subscribed {
-            connection.subscribe(self.start, &targets)?;
+            connection.resubscribe_targets(self.start, &targets, &leave_ids)?;
         } else {
             self.start = Start::Now;
         }
         Ok(())
     }
 
-    pub fn handle_end(&mut self, connection: &Connection, has_targets: bool, receives_own_messages: bool) {
+    /// Whether the next connection would join or subscribe, if only to repeat a leave.
+    pub fn has_targets(&self, memberships: &Memberships) -> bool {
+        memberships.has_targets() || !self.unanswered_leaves.is_empty()
+    }
+
+    pub fn handle_end(&mut self, connection: &Connection, memberships: &Memberships, receives_own_messages: bool) {
         self.changes.clear();
-        if !has_targets && self.unanswered_leaves.is_empty() {
+        if !self.has_targets(memberships) {
             self.start = Start::Now;
         } else if let Some(cursor) = connection.get_last_cursor().filter(|_| self.is_subscribed) {
             self.start = Start::After(cursor);
@@ -127,13 +152,16 @@ impl Resumption {
 
     /// Records a join of a new target, or a leave of a joined one. Without a connection, the next one starts from the result.
     pub fn record_change(&mut self, target: &Target, is_join: bool, send_id: u64, has_connection: bool) {
+        let mut leave_id = None;
         if is_join {
             self.unanswered_leaves.remove(target);
         } else if !is_election(target) && (has_connection || self.start != Start::Now) {
-            self.unanswered_leaves.insert(target.clone(), send_id);
+            self.last_leave_id = self.last_leave_id.wrapping_add(1);
+            leave_id = Some(self.last_leave_id);
+            self.unanswered_leaves.insert(target.clone(), (send_id, self.last_leave_id));
         }
         if has_connection {
-            self.changes.push_back(Change { send_id, target: target.clone(), is_join });
+            self.changes.push_back(Change { send_id, target: target.clone(), is_join, leave_id });
         }
     }
 
@@ -158,6 +186,7 @@ impl Resumption {
                     connection.subscribe(Start::Now, std::slice::from_ref(target))?;
                     self.is_subscribed = true;
                 }
+                Some(Change { target, leave_id: Some(leave_id), .. }) => connection.leave_target(target, *leave_id)?,
                 Some(change) => connection.change_target(&change.target, change.is_join)?,
                 None if self.is_awaiting_cursor(connection) => return Err(Error::Refused(Refusal::Reconnecting)),
                 None if sends.resend_message(connection)?.is_some() => continue,

@@ -2,6 +2,7 @@
 
 use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::handshake::{Answer, Opening};
+use ordercast_wire::leave::LeaveRequest;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::session::{ClientFrame, ControlFrame, EventRef, TAIL_MARKER_FRAME, get_frame_cost_bytes};
 use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest};
@@ -30,6 +31,10 @@ pub fn check_decoders(frame: &[u8]) {
     if let Ok(request) = SubscriptionRequest::decode(frame) {
         request.write(&mut encoded);
         assert_eq!(SubscriptionRequest::decode(&encoded), Ok(request));
+    }
+    if let Ok(request) = LeaveRequest::decode(frame) {
+        request.write(&mut encoded);
+        assert_eq!(LeaveRequest::decode(&encoded), Ok(request));
     }
     if let Ok(event) = SubscriptionEvent::decode(frame) {
         event.write(&mut encoded);

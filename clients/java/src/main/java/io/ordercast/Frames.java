@@ -23,6 +23,8 @@ final class Frames {
   static final byte UNSUBSCRIBE = 0x08;
   static final byte PREDECESSOR = 0x09;
   static final byte WINDOW = 0x0a;
+  static final byte TRACKED_LEAVE = 0x0b;
+  static final byte RESUBSCRIBE = 0x0c;
   static final byte MESSAGE = 0x10;
   static final byte VIEW = 0x11;
   static final byte JOIN_REFUSED = 0x12;
@@ -51,6 +53,7 @@ final class Frames {
   private static final int MAX_CLIENT_NAME_BYTES = 64;
   private static final int PROTOCOL_VERSION = 1;
   static final int RECEIVE_WINDOW_CAPABILITY = 1 << 10;
+  static final int LEFT_TARGETS_CAPABILITY = 1 << 11;
   private static final int REQUEST_OVERHEAD_BYTES = 128;
   // denials, single_process, tail, grant and subscriptions. Java 17 cannot receive the descriptor
   // of backlog_file.
@@ -95,7 +98,7 @@ final class Frames {
             CAPABILITIES
                 | RECEIVE_WINDOW_CAPABILITY
                 | (sendsClaims ? ELECTION_CAPABILITIES : 0)
-                | (options.resumes ? RESENDING_CAPABILITY : 0))
+                | (options.resumes ? RESENDING_CAPABILITY | LEFT_TARGETS_CAPABILITY : 0))
         .array();
   }
 
@@ -150,6 +153,30 @@ final class Frames {
       frame.putLong(start.cursor.generation()).putLong(start.cursor.position());
     }
     return frame.put(encodedTargets).array();
+  }
+
+  /**
+   * Like {@link #encodeSubscribe}. The last of {@code targets} have the unanswered leaves {@code
+   * leaveIds}. It omits the ids that do not fit.
+   */
+  static byte[] encodeResubscribe(Start start, List<Target> targets, List<Long> leaveIds) {
+    int freeBytes = MAX_TARGET_BYTES - encodeTargets(targets).length;
+    int leaveCount = Math.min(leaveIds.size(), freeBytes / Long.BYTES);
+    byte[] subscribeFrame = encodeSubscribe(start, targets);
+    if (leaveCount == 0) {
+      return subscribeFrame;
+    }
+    int restBytes = subscribeFrame.length - HEADER_BYTES;
+    int bodyBytes = Integer.BYTES + leaveCount * Long.BYTES + restBytes;
+    ByteBuffer frame = allocateFrame(RESUBSCRIBE, bodyBytes).putInt(leaveCount);
+    leaveIds.subList(leaveIds.size() - leaveCount, leaveIds.size()).forEach(frame::putLong);
+    return frame.put(subscribeFrame, HEADER_BYTES, restBytes).array();
+  }
+
+  static byte[] encodeTrackedLeave(Target target, long leaveId) {
+    byte[] encodedTarget = encodeTargets(List.of(target));
+    ByteBuffer frame = allocateFrame(TRACKED_LEAVE, Long.BYTES + encodedTarget.length);
+    return frame.putLong(leaveId).put(encodedTarget).array();
   }
 
   static byte[] encodeTargets(Collection<? extends Target> targets) {

@@ -46,6 +46,12 @@ final class Memberships implements PendingFrames {
   /** The targets that the current connection has yet to join. */
   private Queue<Target> pendingTargets = new ArrayDeque<>();
 
+  /**
+   * The targets of a repeated leave, until their first own view. The view of an earlier leave can
+   * answer their join.
+   */
+  private final Set<Target> leftTargets = new HashSet<>();
+
   private final Map<Target, UnansweredJoins> unansweredJoins = new HashMap<>();
   private int joinWindow = MAX_JOIN_WINDOW;
   private boolean isRejoining;
@@ -64,6 +70,7 @@ final class Memberships implements PendingFrames {
     isRejoining = hasPendingFrame();
     unansweredJoins.clear();
     refusedTargets.clear();
+    leftTargets.clear();
   }
 
   /** A request need not wait for the receipt of views, unless rejoins keep overflowing. */
@@ -116,6 +123,15 @@ final class Memberships implements PendingFrames {
     }
   }
 
+  /**
+   * Like {@link #recordJoin}, for a target that the current connection has only for the messages
+   * before its leave.
+   */
+  void recordLeftTarget(Target target) {
+    leftTargets.add(target);
+    recordJoin(target);
+  }
+
   /** The daemon has ended the connection as a slow reader. */
   void handleOverflow() {
     if (isRejoining) {
@@ -130,16 +146,16 @@ final class Memberships implements PendingFrames {
     } else if (event instanceof Event.SubscriptionRefused refusal) {
       return handleRefusal(refusal.prefix());
     } else if (event instanceof Event.Subscribed subscription) {
-      recordAnswer(subscription.prefix());
+      handleAcceptance(subscription.prefix());
     } else if (event instanceof Event.Unsubscribed subscription) {
-      return checkRemoval(subscription.prefix());
+      return handleLeave(subscription.prefix());
     } else if (event instanceof Event.View view) {
       if (!view.snapshot().isEmpty()) {
-        recordAnswer(new Target.Group(view.group()));
+        handleAcceptance(new Target.Group(view.group()));
       } else if (view.cause() == Event.View.Cause.LEAVE
           && view.changed().stream().anyMatch(member -> member.connectionId() == ownId)) {
         // A refusal can overtake the views of an earlier join and leave.
-        return checkRemoval(new Target.Group(view.group()));
+        return handleLeave(new Target.Group(view.group()));
       }
     }
     return null;
@@ -152,6 +168,18 @@ final class Memberships implements PendingFrames {
   boolean isSuperseded(Event.View view) {
     UnansweredJoins joins = unansweredJoins.get(new Target.Group(view.group()));
     return !view.snapshot().isEmpty() && joins != null && joins.count > joins.repeatedCount;
+  }
+
+  private void handleAcceptance(Target target) {
+    leftTargets.remove(target);
+    recordAnswer(target);
+  }
+
+  private Removal handleLeave(Target target) {
+    if (leftTargets.remove(target)) {
+      recordAnswer(target);
+    }
+    return checkRemoval(target);
   }
 
   private Removal handleRefusal(Target target) {

@@ -372,7 +372,7 @@ final class Reconnector {
     reportedFailure = null;
     memberships.startRejoin();
     if (resumption != null) {
-      resumption.openConnection();
+      resumption.openConnection(channel.session);
     }
     queueEvent(new ReconnectingEvent.Connected(member));
     channel.openConnection(resumption != null ? resumption : memberships);

@@ -1,5 +1,6 @@
 package io.ordercast;
 
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class Resumption implements PendingFrames {
   /** A join or leave that precedes the send {@code sendId}. */
   private record Change(long sendId, byte[] frame) {}
 
+  /** A leave that precedes the send {@code sendId}. */
+  private record Leave(long sendId, long leaveId) {}
+
   final SendLog sends;
 
   /** Where the next connection's messages begin. */
@@ -38,8 +42,14 @@ final class Resumption implements PendingFrames {
   /** The changes that it has yet to accept. */
   private final Queue<Change> changes = new ArrayDeque<>();
 
-  /** The leaves without a view, each with its send id. The messages up to that view are due. */
-  private final Map<Target, Long> unansweredLeaves = new LinkedHashMap<>();
+  /** The leaves without a view. The messages up to that view are due. */
+  private final Map<Target, Leave> unansweredLeaves = new LinkedHashMap<>();
+
+  /** It counts up from a random value, because the cluster has all clients' leaves in one table. */
+  private long lastLeaveId = new SecureRandom().nextLong();
+
+  /** Whether the current connection has the capability left_targets. */
+  private boolean isTrackingLeaves;
 
   /** The ids of the latest ended connections, if the client does not receive its own messages. */
   private final Set<Long> formerIds = new LinkedHashSet<>();
@@ -96,7 +106,7 @@ final class Resumption implements PendingFrames {
 
   /** Returns whether a flush needs no connection. */
   boolean isIdle(Session session) {
-    return sends.isConfirmed(session) && memberships.getTargets().isEmpty();
+    return sends.isConfirmed(session) && !hasTargets();
   }
 
   /** A later connection only has to send. */
@@ -106,11 +116,13 @@ final class Resumption implements PendingFrames {
   }
 
   /** It follows {@link Memberships#startRejoin}. */
-  void openConnection() {
+  void openConnection(Session session) {
+    isTrackingLeaves = (session.capabilities & Frames.LEFT_TARGETS_CAPABILITY) != 0;
     List<Target> targets = new ArrayList<>();
+    List<Long> leaveIds = new ArrayList<>();
     if (!isClosing) {
       unansweredLeaves.forEach(
-          (target, sendId) -> changes.add(new Change(sendId, Frames.encodeChange(target, false))));
+          (target, leave) -> changes.add(new Change(leave.sendId, encodeChange(target, false))));
       for (Target target : memberships.takePendingTargets()) {
         // The past of an election has no use, so it is joined later.
         if (isElection(target)) {
@@ -120,13 +132,17 @@ final class Resumption implements PendingFrames {
           targets.add(target);
         }
       }
-      targets.addAll(unansweredLeaves.keySet());
       targets.forEach(memberships::recordJoin);
+      unansweredLeaves.keySet().forEach(memberships::recordLeftTarget);
+      targets.addAll(unansweredLeaves.keySet());
+      if (isTrackingLeaves) {
+        unansweredLeaves.values().forEach(leave -> leaveIds.add(leave.leaveId));
+      }
     }
     isSubscribed = !targets.isEmpty();
     firstHeldId = isSubscribed && start == Start.NOW ? 0 : NO_ID;
     if (isSubscribed) {
-      openingFrames.add(Frames.encodeSubscribe(start, targets));
+      openingFrames.add(Frames.encodeResubscribe(start, targets, leaveIds));
     } else {
       start = Start.NOW;
     }
@@ -139,7 +155,7 @@ final class Resumption implements PendingFrames {
   void handleEnd(Session session, boolean receivesOwnMessages) {
     openingFrames.clear();
     changes.clear();
-    if (memberships.getTargets().isEmpty() && unansweredLeaves.isEmpty()) {
+    if (!hasTargets()) {
       start = Start.NOW;
     } else if (isSubscribed && session.lastCursor != null) {
       start = Start.after(session.lastCursor);
@@ -215,7 +231,7 @@ final class Resumption implements PendingFrames {
     if (isJoin) {
       unansweredLeaves.remove(target);
     } else if (!isElection(target) && (hasConnection || start != Start.NOW)) {
-      unansweredLeaves.put(target, sends.nextSendId);
+      unansweredLeaves.put(target, new Leave(sends.nextSendId, ++lastLeaveId));
     }
     if (hasConnection) {
       boolean isFirstJoin = isJoin && !isSubscribed && !isElection(target);
@@ -224,7 +240,7 @@ final class Resumption implements PendingFrames {
       byte[] frame =
           isFirstJoin
               ? Frames.encodeSubscribe(Start.NOW, List.of(target))
-              : Frames.encodeChange(target, isJoin);
+              : encodeChange(target, isJoin);
       changes.add(new Change(sends.nextSendId, frame));
     }
   }
@@ -232,6 +248,18 @@ final class Resumption implements PendingFrames {
   /** The connection no longer receives {@code target}, and has no unanswered join of it. */
   void handleRemoval(Target target) {
     unansweredLeaves.remove(target);
+  }
+
+  /** Returns whether the next connection would join or subscribe, if only to repeat a leave. */
+  private boolean hasTargets() {
+    return !memberships.getTargets().isEmpty() || !unansweredLeaves.isEmpty();
+  }
+
+  private byte[] encodeChange(Target target, boolean isJoin) {
+    Leave leave = isTrackingLeaves ? unansweredLeaves.get(target) : null;
+    return leave == null
+        ? Frames.encodeChange(target, isJoin)
+        : Frames.encodeTrackedLeave(target, leave.leaveId);
   }
 
   private boolean isChangeDue() {

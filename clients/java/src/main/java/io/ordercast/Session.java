@@ -29,6 +29,9 @@ final class Session {
 
   long generation;
 
+  /** The bits that the daemon has granted. */
+  int capabilities;
+
   /** Null until it arrives. */
   Outcome outcome;
 
@@ -295,7 +298,8 @@ final class Session {
     if (!body.hasRemaining()) {
       throw new IllegalArgumentException("WELCOME has no generation, which needs daemon 0.3.0");
     }
-    boolean hasWindow = (body.getInt() & Frames.RECEIVE_WINDOW_CAPABILITY) != 0;
+    capabilities = body.getInt();
+    boolean hasWindow = (capabilities & Frames.RECEIVE_WINDOW_CAPABILITY) != 0;
     maxBufferedBytes = hasWindow ? 2 * receiveLimitBytes + WINDOW_BUFFER_BYTES : receiveLimitBytes;
     nextWindowBytes = hasWindow ? WINDOW_UPDATE_BYTES : Long.MAX_VALUE;
     generation = body.getLong();
