@@ -158,6 +158,14 @@ func (c *channel) writeSmallRequest(frame []byte) error {
 
 func (c *channel) acceptsRequests() bool { return c.ending == nil && !c.isWriteClosed }
 
+// detectHangup is the opposite of acceptsRequests, but does not wait for a write to fail.
+func (c *channel) detectHangup() bool {
+	if c.acceptsRequests() {
+		c.isWriteClosed = c.socket.isWriteClosed()
+	}
+	return !c.acceptsRequests()
+}
+
 // admitRequest applies the rules of flow control.
 func (c *channel) admitRequest(frameType byte) error {
 	if frameType == subscribeFrame || frameType == unsubscribeFrame {

@@ -5,7 +5,11 @@ package ordercast
 import (
 	"context"
 	"errors"
+	"time"
 )
+
+// hangupCheckInterval is between two checks of Receive for the end of the connection behind its events.
+const hangupCheckInterval = 500 * time.Millisecond
 
 var (
 	errReconnecting   = &RefusedError{RefusalReconnecting}
@@ -23,11 +27,19 @@ type resumer struct {
 	formerDenialCount uint64
 	// unreportedDenialCount is the part of countTakenDenials that no call has reported.
 	unreportedDenialCount uint64
+	// The time of the last check for a hangup, and whether it has found no usable connection.
+	hangupCheckedAt time.Time
+	wasDisconnected bool
 }
 
 // pollResumingEvent is pollEvent, after what the requests have read.
 func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 	r := c.resumer
+	if time.Since(r.hangupCheckedAt) >= hangupCheckInterval {
+		if err := c.reconnectBehindEvents(); err != nil {
+			return nil, err
+		}
+	}
 	c.applyOutcome()
 	switch {
 	case r.unreportedDenialCount > 0:
@@ -41,6 +53,26 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 		return &OutcomeUnknown{r.reportUnknownSends()}, nil
 	}
 	return c.pollEvent()
+}
+
+// reconnectBehindEvents advances a reconnection that the unreceived events have delayed since the last check, or else
+// the cursor could expire.
+func (c *ReconnectingConnection) reconnectBehindEvents() error {
+	r, channel := c.resumer, c.channel.Load()
+	wasDisconnected := r.wasDisconnected
+	r.hangupCheckedAt = time.Now()
+	r.wasDisconnected = channel == nil && len(r.readAhead.entries) > 0 || channel != nil && channel.detectHangup()
+	if !wasDisconnected || !r.wasDisconnected {
+		return nil
+	}
+	for ; channel == nil || !channel.acceptsRequests(); channel = c.channel.Load() {
+		if err := c.readEventAhead(); err == errReconnecting || err == ErrReceiveBufferFull {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *ReconnectingConnection) sendResuming(

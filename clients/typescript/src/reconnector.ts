@@ -33,6 +33,8 @@ import { validateWaitOptions, type WaitOptions } from "./waits.js";
 
 const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 500;
+// Between two checks of a receive for the end of the connection behind its events.
+const HANGUP_CHECK_INTERVAL_MS = 500;
 
 function isPermanentFailure(error: Error): boolean {
   return error instanceof RejectedError && (error.reason === "unsupported_version" || error.reason === "invalid_name");
@@ -60,6 +62,9 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   /** The channel reports changes within a transition, which must not start another one. */
   #isInTransition = false;
   #hasDeferredChange = false;
+  #hangupCheckTime = 0;
+  /** Whether the last such check has found no usable connection. */
+  #wasDisconnected = false;
 
   constructor(
     target: ConnectTarget,
@@ -160,6 +165,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#requireOpen();
     this.#isInTransition = true;
     try {
+      if (this.#resumption !== undefined && performance.now() >= this.#hangupCheckTime) this.#reconnectBehindEvents();
       const event = this.#advanceToEvent();
       if (event !== undefined && event.type !== "message") this.#handleReceivedEvent(event);
       return event;
@@ -267,6 +273,23 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
       this.#retryTimer = setTimeout(() => this.#handleChange(), Math.max(this.getWakeupDelayMs(), 0));
     }
     this.listener.handleChange();
+  }
+
+  /** Advances a reconnection that unreceived events have delayed since the last check, or the cursor could expire. */
+  #reconnectBehindEvents(): void {
+    const channel = this.#channel;
+    const wasDisconnected = this.#wasDisconnected;
+    this.#hangupCheckTime = performance.now() + HANGUP_CHECK_INTERVAL_MS;
+    this.#wasDisconnected = this.#member === undefined ? this.#events.first !== undefined : channel.hasHangup();
+    if (!(wasDisconnected && this.#wasDisconnected)) return;
+    try {
+      while (
+        channel.isReconnecting &&
+        (this.#member ? this.#readEventAhead(this.#member) || channel.pollSocket() : this.#advanceAttempt())
+      );
+    } catch (error) {
+      if (!(error instanceof ReceiveBufferFullError)) throw error;
+    }
   }
 
   /** Returns whether the state has changed. */

@@ -72,7 +72,8 @@ export class Transport {
 
   /** Returns whether the daemon has exited or has stopped reading, even if unread bytes precede that. */
   hasHangup(): boolean {
-    return this.#socket?.writeBytes(Buffer.alloc(0), 0) === "closed";
+    this.isWriteClosed ||= this.#socket?.writeBytes(Buffer.alloc(0), 0) === "closed";
+    return this.isWriteClosed;
   }
 
   startConnection(): void {

@@ -38,6 +38,8 @@ from ._resumption import Resumption
 
 # What an event and each of its members take besides a payload.
 _OVERHEAD_BYTES: Final = 64
+# Between two checks of a receive for the end of the connection behind its events.
+_HANGUP_CHECK_INTERVAL: Final = 0.5
 
 
 class _Entry(NamedTuple):
@@ -81,6 +83,8 @@ class Resumer(Reconnector):
         self._has_unreported_denial = False
         # It increases with each denial of an ended connection, and by 1 with an outcome that has further ones.
         self._former_denial_count = 0
+        # The time of the next check for a hangup, and whether the last one has found no usable connection.
+        self._hangup_check_time, self._was_disconnected = 0.0, False
 
     def subscribe(self, targets: list[Target], start: Start, timeout: float | None) -> Operation:
         self._resumption.reserve_joins(list(map(check_application_group, targets)), self._memberships)
@@ -217,6 +221,8 @@ class Resumer(Reconnector):
         return send_ids[0]
 
     def _poll_event(self) -> ReconnectingEvent | Wait | None:
+        if monotonic() >= self._hangup_check_time:
+            self._reconnect_behind_events()
         if self._has_unreported_denial:
             self._check_denials()
         if self._read_ahead:
@@ -228,6 +234,21 @@ class Resumer(Reconnector):
             self._has_unreported_outcome = False
             return OutcomeUnknown(self._unknown_sends)
         return super()._poll_event()
+
+    def _reconnect_behind_events(self) -> None:
+        """Advances a reconnection that unreceived events have delayed since the last check. The cursor can expire."""
+        self._hangup_check_time, channel = monotonic() + _HANGUP_CHECK_INTERVAL, self.channel
+        is_disconnected = (
+            bool(self._read_ahead) if self._member is None else channel._is_write_closed or channel._has_hangup()
+        )
+        was_disconnected, self._was_disconnected = self._was_disconnected, is_disconnected
+        if not (was_disconnected and is_disconnected):
+            return
+        if self._member is not None:
+            channel._is_write_closed, channel._unwritten = True, memoryview(b"")
+        with suppress(ReceiveBufferFullError):
+            while (self._member is None or self.channel._is_write_closed) and self._read_event_ahead(False) is None:
+                pass
 
     def _restore_entry(self, entry: _Entry, error: BaseException) -> None:
         if not self._read_ahead or self._read_ahead[0] is not entry:

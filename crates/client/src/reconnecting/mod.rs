@@ -192,6 +192,11 @@ impl ReconnectingConnection {
     /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         self.owner.require_owner()?;
+        if self.resumption.is_some()
+            && let Some(event) = self.reconnect_behind_events()?
+        {
+            return Ok(Some(event));
+        }
         let event = match self.read_ahead.take_event()? {
             None => self.poll_event()?,
             event => event,

@@ -1,13 +1,18 @@
 //! The events that a request of a resuming connection reads, because the next connection, an outcome or the first
-//! cursor is behind them.
+//! cursor is behind them. A receive reads them too, once they delay a reconnection.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{ReconnectingConnection, ReconnectingEvent};
 use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result};
 
 /// What an event and each of its names take besides their bytes.
 const OVERHEAD_BYTES: usize = 64;
+/// Between two checks of a receive for the end of the connection behind its events.
+const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Entry {
@@ -29,6 +34,9 @@ pub struct ReadAhead {
     pub is_connection_closing: bool,
     /// Whether the application has called `close`.
     pub is_discarding: bool,
+    hangup_check_at: Duration,
+    /// Whether the last such check has found no usable connection.
+    was_disconnected: bool,
 }
 
 impl ReadAhead {
@@ -107,6 +115,29 @@ impl ReconnectingConnection {
 
     fn get_reported_denial_count(&self) -> u64 {
         self.connection.as_ref().map_or(0, Connection::get_reported_denial_count)
+    }
+
+    /// Advances a reconnection that the unreceived events have delayed since the last check, or else the cursor could
+    /// expire. Returns an event that cannot wait behind those.
+    pub(super) fn reconnect_behind_events(&mut self) -> Result<Option<ReconnectingEvent>> {
+        let now: Duration = clock_gettime(ClockId::MonotonicCoarse).try_into().expect("the time is positive");
+        if now < self.read_ahead.hangup_check_at {
+            return Ok(None);
+        }
+        self.read_ahead.hangup_check_at = now + HANGUP_CHECK_INTERVAL;
+        let is_disconnected =
+            self.connection.as_ref().map_or(!self.read_ahead.entries.is_empty(), Connection::has_hangup);
+        if !(std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected) && is_disconnected) {
+            return Ok(None);
+        }
+        self.read_ahead.is_connection_closing = true;
+        match self.restore_connection() {
+            Ok(()) | Err(Error::Refused(_) | Error::ReceiveBufferFull) => Ok(None),
+            Err(Error::OutcomeUnknown { unknown_sends }) => {
+                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends }))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Reads events until a request is possible. After a refusal, the descriptor signals when to retry.

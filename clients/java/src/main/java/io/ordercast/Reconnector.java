@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 final class Reconnector {
   private static final double MIN_RETRY_DELAY_MS = 10;
   private static final double MAX_RETRY_DELAY_MS = 500;
+  // Between two checks of a receive for the end of the connection behind its events.
+  private static final double HANGUP_CHECK_INTERVAL_MS = 500;
 
   private final ConnectOptions options;
   private final byte[] hello;
@@ -41,6 +43,10 @@ final class Reconnector {
   private double retryTime;
   private double retryDelayMs = MIN_RETRY_DELAY_MS;
   private String reportedFailure;
+  private double hangupCheckTime = Clock.readTime();
+
+  /** Whether the last such check has found no usable connection. */
+  private boolean wasDisconnected;
 
   Reconnector(ConnectOptions options, byte[] hello, Monitor monitor) {
     this.options = options;
@@ -203,6 +209,25 @@ final class Reconnector {
     return member == null ? getAttemptTime() : Clock.NEVER;
   }
 
+  /**
+   * Advances a reconnection that the unreceived events have delayed since the last check, or else
+   * the cursor could expire.
+   */
+  private void reconnectBehindEvents() throws OrdercastException {
+    hangupCheckTime = Clock.readTime() + HANGUP_CHECK_INTERVAL_MS;
+    boolean isDisconnected = member == null ? !events.isEmpty() : channel.hasHangup();
+    boolean isDue = wasDisconnected && isDisconnected;
+    wasDisconnected = isDisconnected;
+    try {
+      while (isDue) {
+        restoreConnection();
+        isDue = member != null && channel.isWriteClosed() && channel.pollSocket();
+      }
+    } catch (ReceiveBufferFullException expected) {
+      // A later check continues, after the application has received some of those events.
+    }
+  }
+
   /** Returns whether the state has changed. */
   private boolean readEventAhead() throws ReceiveBufferFullException {
     Session session = channel.session;
@@ -231,6 +256,9 @@ final class Reconnector {
   /** Returns null if the next event needs a wait. */
   private ReconnectingEvent takeEvent() throws OrdercastException {
     requireOpen();
+    if (resumption != null && Clock.readTime() >= hangupCheckTime) {
+      reconnectBehindEvents();
+    }
     while (true) {
       if (member != null && elections.getScanDelayMs() <= 0) {
         elections.scanElections(channel::tryRequest, false);
