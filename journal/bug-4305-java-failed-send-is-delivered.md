@@ -7,6 +7,6 @@
 **Cause.** Only the library's own exceptions removed the request from the queue, so a later call wrote it.
 
 **Fix.** Any unchecked exception or error removes it. If it is partly written, the connection ends, so that the daemon discards it.
-An error in the few small allocations after the last byte can still hide a delivered send.
+After the last byte, a send allocates nothing: its entry in the log exists before the write, and its id is not boxed. An `OutOfMemoryError` in the work that follows for other requests no longer fails the call.
 
-**Test.** `FailedRequestTest` throws the error where a request reconnects, and failed without the fix.
+**Test.** `FailedRequestTest` throws the error where a request reconnects, and just after one is written. Both failed without their fixes. No test counts the allocations.

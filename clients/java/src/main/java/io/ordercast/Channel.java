@@ -175,8 +175,12 @@ final class Channel {
       }
       awaitRequest(request, deadline, timeout);
     } catch (RuntimeException | Error error) {
-      withdrawRequest(request, error);
-      throw error;
+      submittingRequest = null;
+      // The caller would repeat a request that the daemon has. The I/O thread retries the rest.
+      if (!request.isSettled || !(error instanceof OutOfMemoryError)) {
+        withdrawRequest(request, error);
+        throw error;
+      }
     }
     if (request.error != null) {
       throw request.error.withCurrentStackTrace();
@@ -527,7 +531,6 @@ final class Channel {
 
   /** The call of {@code request} has failed with {@code error}, so no other call may write it. */
   private void withdrawRequest(Request request, Throwable error) {
-    submittingRequest = null;
     removeRequest(request);
     if (request == partialRequest) {
       // The daemon discards an incomplete frame.

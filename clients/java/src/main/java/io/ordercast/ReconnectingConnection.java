@@ -77,7 +77,7 @@ public final class ReconnectingConnection implements AutoCloseable {
       throws OrdercastException, InterruptedException {
     byte[] frame = Frames.encodeSend(service, groups, payload);
     groups.forEach(ReconnectingConnection::validateApplicationGroup);
-    return monitor.runCall(() -> reconnector.submitRequest(frame, timeout));
+    return monitor.runCall(() -> reconnector.submitRequest(frame, timeout)).sendId;
   }
 
   /**

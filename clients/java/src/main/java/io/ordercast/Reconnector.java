@@ -82,8 +82,8 @@ final class Reconnector {
     return token.isEmpty() || channel.hasHangup() ? OptionalLong.empty() : token;
   }
 
-  /** Submits a send and returns its id, or a flush if {@code frame} is null. */
-  long submitRequest(byte[] frame, Duration timeout)
+  /** Submits a send, or a flush if {@code frame} is null. A boxed id would need an allocation. */
+  SendRequest submitRequest(byte[] frame, Duration timeout)
       throws OrdercastException, InterruptedException {
     requireOpen();
     if (member == null && resumption == null) {
@@ -92,7 +92,7 @@ final class Reconnector {
     }
     SendRequest request = new SendRequest(frame);
     channel.submitRequest(request, timeout);
-    return request.sendId;
+    return request;
   }
 
   /** The change also succeeds without a connection. */
@@ -413,9 +413,10 @@ final class Reconnector {
   }
 
   /** A send or a flush. */
-  private final class SendRequest extends Request {
+  final class SendRequest extends Request {
     private final List<Long> earlierUnknownSends =
         resumption == null ? null : resumption.unknownSends;
+    private final SendLog.Entry entry = new SendLog.Entry();
     long sendId;
 
     SendRequest(byte[] frame) {
@@ -428,7 +429,7 @@ final class Reconnector {
         return failure.isEnding() && !isClosed ? new NotConnectedException(failure) : failure;
       }
       if (frame != null) {
-        sendId = sends.recordSend(frame, channel.session);
+        sendId = sends.recordSend(entry, frame, channel.session);
       } else if (resumption != null && resumption.unknownSends != earlierUnknownSends) {
         // Another call has reported them while the flush waited.
         return new OutcomeUnknownException(resumption.unknownSends);

@@ -8,17 +8,28 @@ import java.util.stream.LongStream;
 /** A client's unconfirmed sends, across its connections. The send window bounds their size. */
 final class SendLog {
   /**
-   * A send, as the connection that has accepted it counts it.
-   *
-   * @param frame null if it is never resent
-   * @param endBytes the total cost of the requests up to this one
+   * A send, as the connection that has accepted it counts it. The caller allocates it before the
+   * write, so that a full heap cannot fail a send that the daemon has.
    */
-  private record Entry(byte[] frame, long requestIndex, long endBytes) {}
+  static final class Entry {
+    /** Null if it is never resent. */
+    private byte[] frame;
+
+    private long requestIndex;
+
+    /** The total cost of the requests up to this one. */
+    private long endBytes;
+
+    private Entry next;
+  }
 
   private final boolean keepsFrames;
 
-  /** With the current connection, or with the predecessor. */
-  private final Queue<Entry> submitted = new ArrayDeque<>();
+  /** The list of the sends with the current connection or the predecessor. Null if it is empty. */
+  private Entry firstSubmitted;
+
+  private Entry lastSubmitted;
+  private int submittedCount;
 
   /** The later sends, which have to be resent. */
   private Queue<byte[]> unsentFrames = new ArrayDeque<>();
@@ -35,14 +46,16 @@ final class SendLog {
   /** Returns whether every send is known to be ordered, or was discarded. */
   boolean isConfirmed(Session session) {
     removeConfirmedSends(session);
-    return submitted.isEmpty() && unsentFrames.isEmpty();
+    return submittedCount == 0 && unsentFrames.isEmpty();
   }
 
-  /** Records the last request that {@code session} has accepted, and returns its id. */
-  long recordSend(byte[] frame, Session session) {
+  /**
+   * Records the last request that {@code session} has accepted in {@code entry}, and returns its
+   * id.
+   */
+  long recordSend(Entry entry, byte[] frame, Session session) {
     removeConfirmedSends(session);
-    submitted.add(
-        new Entry(keepsFrames ? frame : null, session.requestCount - 1, session.sentBytes));
+    appendEntry(entry, keepsFrames ? frame : null, session.requestCount - 1, session.sentBytes);
     return nextSendId++;
   }
 
@@ -56,7 +69,7 @@ final class SendLog {
   }
 
   void recordResend(long requestIndex, long endBytes) {
-    submitted.add(new Entry(unsentFrames.remove(), requestIndex, endBytes));
+    appendEntry(new Entry(), unsentFrames.remove(), requestIndex, endBytes);
   }
 
   /** Returns the ids of the sends with an unknown outcome, which is none if it keeps the frames. */
@@ -65,7 +78,7 @@ final class SendLog {
     if (!keepsFrames) {
       return abandonSends();
     }
-    if (!submitted.isEmpty() && predecessorFrame == null) {
+    if (submittedCount > 0 && predecessorFrame == null) {
       predecessorFrame = Frames.encodePredecessor(session.generation, session.member);
     }
     return List.of();
@@ -74,21 +87,21 @@ final class SendLog {
   /** The predecessor's first {@code requestCount} requests are ordered, and no other ever is. */
   void handleOutcome(long requestCount) {
     Queue<byte[]> frames = new ArrayDeque<>();
-    for (Entry entry : submitted) {
+    for (Entry entry = firstSubmitted; entry != null; entry = entry.next) {
       if (entry.requestIndex >= requestCount) {
         frames.add(entry.frame);
       }
     }
     frames.addAll(unsentFrames);
     unsentFrames = frames;
-    submitted.clear();
+    clearEntries();
     predecessorFrame = null;
   }
 
   /** Removes all sends, and returns their ids. */
   List<Long> abandonSends() {
-    long firstId = getFirstUnsentId() - submitted.size();
-    submitted.clear();
+    long firstId = getFirstUnsentId() - submittedCount;
+    clearEntries();
     unsentFrames.clear();
     predecessorFrame = null;
     return LongStream.range(firstId, nextSendId).boxed().toList();
@@ -96,9 +109,30 @@ final class SendLog {
 
   private void removeConfirmedSends(Session session) {
     while (predecessorFrame == null
-        && !submitted.isEmpty()
-        && submitted.element().endBytes <= session.confirmedBytes) {
-      submitted.remove();
+        && submittedCount > 0
+        && firstSubmitted.endBytes <= session.confirmedBytes) {
+      firstSubmitted = firstSubmitted.next;
+      if (--submittedCount == 0) {
+        clearEntries();
+      }
     }
+  }
+
+  private void appendEntry(Entry entry, byte[] frame, long requestIndex, long endBytes) {
+    entry.frame = frame;
+    entry.requestIndex = requestIndex;
+    entry.endBytes = endBytes;
+    if (submittedCount++ == 0) {
+      firstSubmitted = entry;
+    } else {
+      lastSubmitted.next = entry;
+    }
+    lastSubmitted = entry;
+  }
+
+  private void clearEntries() {
+    firstSubmitted = null;
+    lastSubmitted = null;
+    submittedCount = 0;
   }
 }
