@@ -167,6 +167,7 @@ impl Subscriber {
         }
     }
 
+    /// The connection does not join the group, because of a refusal or an earlier connection's leave.
     pub fn handle_join_refusal(&mut self, group_key: u64, end_position: u64, time_ns: u64) {
         let target = SpanTarget::Group(group_key);
         self.waiting_targets.retain(|other| *other != target);

@@ -373,6 +373,8 @@ impl Clients {
                 }
                 if cause == ViewCause::Leave {
                     observations.push((index, Observation::Leave { connection_id, group: group.to_owned(), position }));
+                } else if connection_id == connection.connection_id {
+                    observations.push((index, Observation::Join { connection_id, group: group.to_owned() }));
                 }
             }
         }

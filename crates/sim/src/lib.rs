@@ -49,6 +49,7 @@ mod stalls;
 mod subscriber_frames;
 mod subscribers;
 mod trace;
+mod tracked_leaves;
 mod transport;
 mod workload;
 

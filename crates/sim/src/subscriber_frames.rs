@@ -184,8 +184,7 @@ impl Cluster {
     }
 
     pub fn request_subscription(&mut self, index: ConnectionIndex, request: &SubscriptionRequest) {
-        let host = self.get_connection_host(index);
-        self.call_node(host, |clients, now, node| clients.request_subscription(now, index, node, request));
+        self.request_resubscription(index, request, &[]);
     }
 
     pub(crate) fn repeat_request(&mut self, index: ConnectionIndex, request: KeptRequest) {
@@ -244,12 +243,13 @@ impl Cluster {
 }
 
 impl Clients {
-    fn request_subscription(
+    pub fn request_subscription(
         &mut self,
         now: Time,
         index: ConnectionIndex,
         node: &mut Node,
         request: &SubscriptionRequest,
+        leaves: &[(Target, u64)],
     ) {
         let (connection, mut frame) = (&mut self.connections[index], Vec::new());
         trace!(self.trace_level, Clients, now, "d{} c{index} requests {request:?}", connection.host);
@@ -264,7 +264,7 @@ impl Clients {
                 if *start != Start::Now {
                     connection.subscriber.replay_request = Some((*start, now));
                 }
-                let refusals = node.subscribe_targets(connection.key, *start, targets, cost_bytes);
+                let refusals = node.resubscribe_targets(connection.key, *start, targets, leaves, cost_bytes);
                 for (target, _) in refusals.expect("the start is valid") {
                     let Target::Group(group) = target else { panic!("c{index} has too many prefixes") };
                     self.recorder.record_join_refusal(connection.handle, now.0, group);

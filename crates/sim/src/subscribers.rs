@@ -49,6 +49,8 @@ pub(crate) struct Subscriber {
     is_resuming: bool,
     host: HostIndex,
     pub targets: Vec<TargetChoice>,
+    /// The index of one of its groups that it has left without an answer so far, and that leave's id.
+    pub unanswered_leave: Option<(usize, u64)>,
     /// Without it, each connection draws a rate for its replay.
     pub pace: Option<ReadPace>,
     connection: Option<(ConnectionIndex, Phase)>,
@@ -145,6 +147,7 @@ impl Subscriber {
             is_resuming,
             host,
             targets,
+            unanswered_leave: None,
             pace,
             connection: None,
             predecessor: None,
@@ -231,7 +234,8 @@ impl Subscriber {
             clients.recorder.record_predecessor(handle, cluster.now.0, previous_handle);
         }
         let start = self.cursor.map_or(Start::Now, Start::After);
-        cluster.request_subscription(index, &build_subscription(start, &self.targets, groups));
+        let leave = self.unanswered_leave.map(|(index, leave_id)| (Target::Group(&groups[index]), leave_id));
+        cluster.request_resubscription(index, &build_subscription(start, &self.targets, groups), leave.as_slice());
         match self.last_sender {
             Some(previous) => {
                 self.connection = Some((index, Phase::AwaitingOutcome));

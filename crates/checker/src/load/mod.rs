@@ -340,6 +340,9 @@ impl Loader {
         if self.history.connections[handle].tail.is_some() {
             self.report_event_after_marker(handle, "a view");
         }
+        if view.cause == ViewCause::Leave && self.add_earlier_leave(handle, time_ns, &view) {
+            return;
+        }
         self.add_event(handle, time_ns, view.position, false);
         let (connection, info) = (&mut self.history.connections[handle], &self.history.infos[handle]);
         let (position, group_key, is_join) = (view.position, view.group_key, view.cause == ViewCause::Join);

@@ -5,7 +5,8 @@ use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest, Targe
 
 use super::Loader;
 use crate::history::History;
-use crate::subscriptions::Problem;
+use crate::log::ViewRecord;
+use crate::subscriptions::{Problem, SpanTarget};
 use crate::violation::Findings;
 
 pub(super) fn check_early_deliveries(history: &History, findings: &mut Findings) {
@@ -61,6 +62,28 @@ impl Loader {
         if let Err(problem) = result {
             self.report_frame(handle, problem, &event);
         }
+    }
+
+    /// Returns whether the leave `view` stands for that of an earlier connection. It then answers a SUBSCRIBE's join, and
+    /// no other connection receives it.
+    pub(super) fn add_earlier_leave(&mut self, handle: usize, time_ns: u64, view: &ViewRecord) -> bool {
+        let (connection, group_key) = (&mut self.history.connections[handle], view.group_key);
+        if view.changed_ids != [self.history.infos[handle].connection_id]
+            || connection.own_views.iter().any(|own_view| own_view.group_key == group_key)
+        {
+            return false;
+        }
+        let index = connection.requests.iter().position(|request| request.is_join && request.group_key == group_key);
+        let (Some(index), Some(subscriber)) = (index, &mut connection.subscriber) else { return false };
+        let end_position = view.position.saturating_add(1);
+        if !subscriber.replay_targets.contains(&SpanTarget::Group(group_key)) || end_position < connection.end_position
+        {
+            return false;
+        }
+        subscriber.handle_join_refusal(group_key, end_position, time_ns);
+        connection.requests.remove(index);
+        (connection.end_position, connection.last_position_ns) = (end_position, time_ns);
+        true
     }
 
     #[cold]

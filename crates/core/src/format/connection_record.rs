@@ -1,5 +1,6 @@
 //! The records and items of subscriptions, and of the outcome of an ended connection's requests.
 
+use ordercast_wire::subscription::Target;
 use serde::{Deserialize, Serialize};
 
 use crate::format::prefix_table::OwnedPrefix;
@@ -8,6 +9,40 @@ use crate::format::prefix_table::OwnedPrefix;
 pub(crate) const MAX_TARGETS_PER_RECORD: usize = 1024;
 /// Bounds the time of a disconnect, and the memory of a replay.
 pub(crate) const MAX_PREFIXES_PER_CONNECTION: usize = 4096;
+/// From this protocol version on, a leave's record can have an id, and [`ConnectionRecord::Resubscribe`] asks for it.
+pub(crate) const TRACKED_LEAVE_VERSION: u8 = 9;
+
+/// A [`Target`] that owns its text.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum OwnedTarget {
+    Group(String),
+    Prefix(OwnedPrefix),
+}
+
+impl From<Target<'_>> for OwnedTarget {
+    fn from(target: Target) -> Self {
+        match target {
+            Target::Group(group) => Self::Group(group.to_owned()),
+            Target::Prefix(prefix) => Self::Prefix(prefix.into()),
+        }
+    }
+}
+
+impl OwnedTarget {
+    pub fn as_target(&self) -> Target<'_> {
+        match self {
+            Self::Group(group) => Target::Group(group),
+            Self::Prefix(prefix) => Target::Prefix(prefix.as_prefix()),
+        }
+    }
+
+    pub fn add_to_lists(self, groups: &mut Vec<String>, prefixes: &mut Vec<OwnedPrefix>) {
+        match self {
+            Self::Group(group) => groups.push(group),
+            Self::Prefix(prefix) => prefixes.push(prefix),
+        }
+    }
+}
 
 /// What follows the `Member` in a [`RecordType::Connection`](crate::format::record::RecordType::Connection) record.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,12 +70,30 @@ pub(crate) enum ConnectionRecord {
     Unsubscribe(OwnedPrefix),
     /// Has no effect. Its confirmation tells the origin the present position.
     QueryPosition,
+    /// An `Unsubscribe` whose position the sequencer remembers. The record of a group's leave ends with such an id instead.
+    TrackedUnsubscribe {
+        prefix: OwnedPrefix,
+        leave_id: u64,
+    },
+    /// A `Subscribe` that also has each target of `leaves`, unless the leave with that id is ordered. A target has no id if
+    /// none of its messages is due.
+    Resubscribe {
+        groups: Vec<String>,
+        prefixes: Vec<OwnedPrefix>,
+        leaves: Vec<(OwnedTarget, Option<u64>)>,
+        limit_bytes: u64,
+        is_last_record: bool,
+    },
 }
 
 impl ConnectionRecord {
     /// Whether it completes one of the client's requests.
     pub fn is_request(&self) -> bool {
-        matches!(self, Self::Refusal { .. } | Self::Subscribe { is_last_record: true, .. } | Self::Unsubscribe(_))
+        match *self {
+            Self::Refusal { .. } | Self::Unsubscribe(_) | Self::TrackedUnsubscribe { .. } => true,
+            Self::Subscribe { is_last_record, .. } | Self::Resubscribe { is_last_record, .. } => is_last_record,
+            Self::Register { .. } | Self::QueryOutcome { .. } | Self::QueryPosition => false,
+        }
     }
 }
 
@@ -57,6 +110,11 @@ pub(crate) enum ConnectionItem {
     Unsubscribed(OwnedPrefix),
     /// `None` if the sequencer does not know the connection.
     Outcome(Option<RequestCounts>),
+    /// The targets that a `Resubscribe` omits, each with the position at which it ends. It precedes that one's `Subscribed`.
+    EndedTargets {
+        generation: u64,
+        end_positions: Vec<(OwnedTarget, u64)>,
+    },
 }
 
 /// See [`Outcome::Known`](ordercast_wire::predecessor::Outcome::Known).

@@ -9,6 +9,7 @@ use ordercast_wire::predecessor::Predecessor;
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{Prefix, Start, Target};
 
+use crate::format::connection_record::TRACKED_LEAVE_VERSION;
 use crate::node::lifecycle::NodeState;
 use crate::{ClientKey, Node, ResumptionError};
 
@@ -57,14 +58,49 @@ impl Node {
         targets: &[Target<'a>],
         cost_bytes: usize,
     ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
-        let delivery = match &self.lifecycle.phase {
-            NodeState::Participating(participant) => Some(&participant.delivery),
+        self.resubscribe_targets(client, start, targets, &[], cost_bytes)
+    }
+
+    /// Like [`Self::subscribe_targets`], for a RESUBSCRIBE. `leaves` has the id of each target's unanswered leave.
+    pub fn resubscribe_targets<'a>(
+        &mut self,
+        client: ClientKey,
+        start: Start,
+        targets: &[Target<'a>],
+        leaves: &[(Target<'a>, u64)],
+        cost_bytes: usize,
+    ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
+        let leaves = if self.is_tracking_leaves() { leaves } else { &[] };
+        let participant = match &self.lifecycle.phase {
+            NodeState::Participating(participant) => Some(participant),
             _ => None,
         };
-        self.lifecycle.clients.subscribe_targets((&self.config, delivery), client, (start, targets), cost_bytes)
+        // Otherwise no message from before a leave is due, so it does not matter whether that is ordered.
+        let can_replay = match start {
+            Start::After(cursor) => participant.is_some_and(|each| each.generation == cursor.generation),
+            _ => start == Start::Oldest,
+        };
+        let leave_ids = leaves.iter().map(|&(target, leave_id)| (target, can_replay.then_some(leave_id))).collect();
+        let context = (&self.config, participant.map(|each| &each.delivery));
+        self.lifecycle.clients.subscribe_targets(context, client, (start, targets), &leave_ids, cost_bytes)
+    }
+
+    /// Queues a TRACKED_LEAVE.
+    pub fn leave_target(&mut self, client: ClientKey, target: Target, leave_id: u64, cost_bytes: usize) {
+        let leave_id = self.is_tracking_leaves().then_some(leave_id);
+        match target {
+            Target::Group(group) => self.lifecycle.clients.leave_group(client, group, leave_id, cost_bytes),
+            Target::Prefix(prefix) => self.lifecycle.clients.unsubscribe_prefix(client, prefix, leave_id, cost_bytes),
+        }
+    }
+
+    /// A daemon assumes its own protocol version until it has the first items of its generation.
+    fn is_tracking_leaves(&self) -> bool {
+        self.config.settings.protocol_version >= TRACKED_LEAVE_VERSION
+            && self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum)
     }
 
     pub fn unsubscribe_prefix(&mut self, client: ClientKey, prefix: Prefix, cost_bytes: usize) {
-        self.lifecycle.clients.unsubscribe_prefix(client, prefix, cost_bytes);
+        self.lifecycle.clients.unsubscribe_prefix(client, prefix, None, cost_bytes);
     }
 }

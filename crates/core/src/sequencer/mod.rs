@@ -8,6 +8,7 @@ mod elections;
 mod export;
 mod groups;
 mod integrity;
+mod leaves;
 mod membership;
 mod outcomes;
 mod prefetch;
@@ -50,6 +51,7 @@ use groups::{Connections, GroupIndexes};
 pub use integrity::corruption::Corruption;
 use integrity::divergence::Checkpoints;
 pub(crate) use integrity::divergence::Divergence;
+pub(crate) use leaves::Leaves;
 use membership::confirmation_rounds::ConfirmationRounds;
 use membership::continuity::Continuity;
 pub(crate) use membership::daemons::Daemon;
@@ -166,6 +168,7 @@ pub(crate) struct Sequencer {
     large_groups: LargeGroups,
     subscriptions: Subscriptions,
     outcomes: Outcomes,
+    leaves: Leaves,
     pub safe: SafeMessages,
     tail_decision: TailDecision,
     pub confirmation_rounds: ConfirmationRounds,
@@ -219,6 +222,7 @@ impl Sequencer {
             large_groups: LargeGroups::default(),
             subscriptions: Subscriptions::default(),
             outcomes: Outcomes::default(),
+            leaves: Leaves::default(),
             safe: SafeMessages::default(),
             tail_decision: TailDecision::Idle,
             confirmation_rounds: ConfirmationRounds::default(),
@@ -399,6 +403,9 @@ impl Sequencer {
                 let name = reader.read_name("group name")?;
                 self.safe.discard_claims(origin, connection_id, name);
                 self.safe.elections.leases.remove_members(name, ViewCause::Leave, |key| key == (origin, connection_id));
+                if let Ok(leave_id) = reader.read_u64() {
+                    self.record_leave(leave_id);
+                }
                 self.leave_group(origin, connection_id, name);
             }
             _ => return Err(Malformed),

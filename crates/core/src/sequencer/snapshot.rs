@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::*;
 use crate::VersionRange;
+use crate::format::connection_record::TRACKED_LEAVE_VERSION;
 use crate::format::datagram::Identity;
 use crate::format::host_list::HostListRecord;
 use crate::format::messages::safe_offer::SAFE_OFFER_VERSION;
@@ -63,6 +64,8 @@ struct SequencerFormat {
     large_groups: LargeGroups,
     subscriptions: Subscriptions,
     outcomes: Outcomes,
+    #[serde(skip)]
+    leaves: Leaves,
     safe: SafeMessages,
     tail_decision: TailDecision,
     confirmation_rounds: ConfirmationRounds,
@@ -120,6 +123,8 @@ macro_rules! use_format {
     };
 }
 
+const _: () = assert!(SAFE_OFFER_VERSION == TRACKED_LEAVE_VERSION, "one suffix has the state of both");
+
 use_format!(Sequencer, SequencerFormat);
 use_format!(Daemon, DaemonFormat);
 
@@ -129,7 +134,7 @@ impl Sequencer {
         let version = self.get_settings().protocol_version;
         let mut output = vec![version];
         if version >= SAFE_OFFER_VERSION {
-            append_versioned(&mut output, version, &(self, &self.safe.held_ids));
+            append_versioned(&mut output, version, &(self, &self.safe.held_ids, &self.leaves));
         } else {
             append_versioned(&mut output, version, self);
         }
@@ -141,17 +146,18 @@ impl Sequencer {
         let (&version, state) =
             bytes.split_first().filter(|&(&version, _)| supported_versions.contains(version)).ok_or(Malformed)?;
         let versions = VersionRange { min: version, max: version };
-        let (mut sequencer, held_ids): (Self, _) = match version >= SAFE_OFFER_VERSION {
+        let (mut sequencer, held_ids, leaves): (Self, _, _) = match version >= SAFE_OFFER_VERSION {
             true => decode_versioned(state, versions)?,
-            false => (decode_versioned(state, versions)?, Default::default()),
+            false => (decode_versioned(state, versions)?, Default::default(), Default::default()),
         };
-        sequencer.safe.held_ids = held_ids;
+        (sequencer.safe.held_ids, sequencer.leaves) = (held_ids, leaves);
         sequencer.rebuild_indexes();
         Ok(sequencer)
     }
 
     fn rebuild_indexes(&mut self) {
         self.outcomes.rebuild_index();
+        self.leaves.rebuild_index();
         for (slot, daemon) in (0..).zip(&self.daemons) {
             let Some(Daemon { identity, .. }) = daemon else { continue };
             self.slots_by_incarnation.insert(identity.incarnation, slot);

@@ -153,7 +153,7 @@ impl Sequencer {
     /// Applies the encoded [`ConnectionRecord`] of the connection `key`, and returns whether it completes a request.
     pub(super) fn apply_connection_record(
         &mut self,
-        key @ (slot, connection_id): ConnectionKey,
+        key: ConnectionKey,
         member: &[u8],
         encoded_record: &[u8],
     ) -> Result<bool, Malformed> {
@@ -168,16 +168,31 @@ impl Sequencer {
             ConnectionRecord::Refusal { is_denied_send: false } | ConnectionRecord::QueryPosition => {}
             ConnectionRecord::Subscribe { groups, prefixes, limit_bytes, is_last_record } => {
                 self.subscribe_prefixes(key, prefixes, is_last_record);
-                for name in groups {
-                    self.join_group_within_limit(slot, connection_id, member, &name, limit_bytes);
-                }
+                self.join_groups(key, member, &groups, limit_bytes);
             }
-            ConnectionRecord::Unsubscribe(prefix) => {
-                self.subscriptions.remove_subscription(key, &prefix);
-                self.emit_connection_item(key, &ConnectionItem::Unsubscribed(prefix));
+            ConnectionRecord::Resubscribe { mut groups, mut prefixes, leaves, limit_bytes, is_last_record } => {
+                for target in self.end_left_targets(key, leaves) {
+                    target.add_to_lists(&mut groups, &mut prefixes);
+                }
+                self.subscribe_prefixes(key, prefixes, is_last_record);
+                self.join_groups(key, member, &groups, limit_bytes);
+            }
+            ConnectionRecord::Unsubscribe(prefix) => self.unsubscribe_prefix(key, prefix),
+            ConnectionRecord::TrackedUnsubscribe { prefix, leave_id } => {
+                self.record_leave(leave_id);
+                self.unsubscribe_prefix(key, prefix);
             }
         }
         Ok(is_request)
+    }
+
+    fn join_groups(&mut self, (slot, connection_id): ConnectionKey, member: &[u8], names: &[String], limit_bytes: u64) {
+        names.iter().for_each(|name| self.join_group_within_limit(slot, connection_id, member, name, limit_bytes));
+    }
+
+    fn unsubscribe_prefix(&mut self, key: ConnectionKey, prefix: OwnedPrefix) {
+        self.subscriptions.remove_subscription(key, &prefix);
+        self.emit_connection_item(key, &ConnectionItem::Unsubscribed(prefix));
     }
 
     fn subscribe_prefixes(&mut self, key @ (slot, _): ConnectionKey, prefixes: Vec<OwnedPrefix>, is_last_record: bool) {

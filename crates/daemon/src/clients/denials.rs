@@ -29,6 +29,8 @@ pub struct AccessState {
     pub accepts_tail: bool,
     /// Whether it has announced `SUBSCRIPTIONS`.
     pub accepts_subscriptions: bool,
+    /// Whether it has announced `LEFT_TARGETS`.
+    pub accepts_tracked_leaves: bool,
     /// Its uid, if it has announced `RESENDING`.
     pub resending_uid: Option<u32>,
     /// Whether the log has a denial under the present rules.

@@ -31,7 +31,7 @@ use super::{ClientServer, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// `LEASE_DENIALS` and every lower bit.
-const IMPLEMENTED_CAPABILITIES: u32 = capability::RECEIVE_WINDOW | (capability::RECEIVE_WINDOW - 1);
+const IMPLEMENTED_CAPABILITIES: u32 = capability::LEFT_TARGETS | (capability::LEFT_TARGETS - 1);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
@@ -195,6 +195,7 @@ impl ClientServer {
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
                 connection.access.accepts_lease_denials = capabilities & capability::LEASE_DENIALS != 0;
                 connection.access.accepts_subscriptions = capabilities & capability::SUBSCRIPTIONS != 0;
+                connection.access.accepts_tracked_leaves = capabilities & capability::LEFT_TARGETS != 0;
                 connection.access.accepts_tail = capabilities & capability::TAIL != 0;
                 connection.accepts_window_frames =
                     capabilities & capability::RECEIVE_WINDOW != 0 && hello.transport == Transport::Socket;

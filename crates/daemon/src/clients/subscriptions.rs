@@ -1,4 +1,4 @@
-//! The frames of the capabilities `subscriptions` and `resending`. The node has their logic, and this their access checks.
+//! The frames of the capabilities `subscriptions`, `resending` and `left_targets`. The node has their logic, and this their access checks.
 
 use std::io;
 use std::rc::Rc;
@@ -8,10 +8,11 @@ use ordercast_core::{ClientKey, ConnectError, Node, ReceiveSpace, ResumptionFail
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::frame::split_frame;
 use ordercast_wire::handshake::RejectReason;
+use ordercast_wire::leave::{LeaveRequest, RESUBSCRIBE_FRAME, TRACKED_LEAVE_FRAME};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::predecessor::{PREDECESSOR_FRAME, Predecessor};
 use ordercast_wire::session::get_frame_cost_bytes;
-use ordercast_wire::subscription::{SUBSCRIBE_FRAME, SubscriptionRequest, Target, UNSUBSCRIBE_FRAME};
+use ordercast_wire::subscription::{SUBSCRIBE_FRAME, Start, SubscriptionRequest, Target, UNSUBSCRIBE_FRAME};
 
 use super::ClientServer;
 use super::access::Permissions;
@@ -28,11 +29,14 @@ pub enum Registration {
 }
 
 impl AccessState {
-    /// Whether `frame` belongs to one of the two capabilities, and the client has announced that.
+    /// Whether `frame` belongs to one of these capabilities, and the client has announced that.
     #[inline]
     pub fn accepts_resumption_frame(&self, frame: &[u8]) -> bool {
         match split_frame(frame) {
             Ok((SUBSCRIBE_FRAME | UNSUBSCRIBE_FRAME, _)) => self.accepts_subscriptions,
+            Ok((TRACKED_LEAVE_FRAME | RESUBSCRIBE_FRAME, _)) => {
+                self.accepts_subscriptions && self.accepts_tracked_leaves
+            }
             Ok((PREDECESSOR_FRAME, _)) => self.resending_uid.is_some(),
             _ => false,
         }
@@ -140,40 +144,64 @@ impl ClientServer {
         permissions: Option<Rc<Permissions>>,
     ) -> Result<usize, InputError> {
         let cost_bytes = get_frame_cost_bytes(frame.len());
-        if split_frame(frame)?.0 == PREDECESSOR_FRAME {
+        let (frame_type, _) = split_frame(frame)?;
+        if frame_type == PREDECESSOR_FRAME {
             let predecessor = Predecessor::decode(frame)?;
             node.query_outcome(key, predecessor)?;
             self.end_predecessor(key, node, predecessor);
             return Ok(cost_bytes);
         }
-        match SubscriptionRequest::decode(frame)? {
-            SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(key, prefix, cost_bytes),
-            SubscriptionRequest::Subscribe { start, targets } => {
-                let is_daemon_group_allowed = self.connections[key].is_daemon_group_allowed;
-                let (targets, denied_targets): (Vec<_>, Vec<_>) = targets.into_iter().partition(|&target| {
-                    permissions.as_ref().is_none_or(|permissions| permissions.allows_target(target))
-                        || (is_daemon_group_allowed && target == Target::Group(DAEMON_GROUP))
-                        || matches!(target, Target::Group(group) if node.is_joined(key, group))
-                });
-                let group_count = targets.iter().filter(|target| matches!(target, Target::Group(_))).count();
-                let subscribed_count = &mut self.connections[key].receive_queue.subscribed_group_count;
-                *subscribed_count = (group_count as u32).max(*subscribed_count);
-                for (target, reason) in node.subscribe_targets(key, start, &targets, cost_bytes)? {
-                    match target {
-                        Target::Group(group) => self.refuse_join(key, group, reason),
-                        Target::Prefix(prefix) => self.refuse_subscription(key, prefix, reason),
-                    }
+        if matches!(frame_type, TRACKED_LEAVE_FRAME | RESUBSCRIBE_FRAME) {
+            match LeaveRequest::decode(frame)? {
+                LeaveRequest::TrackedLeave { leave_id, target } => node.leave_target(key, target, leave_id, cost_bytes),
+                LeaveRequest::Resubscribe { leave_ids, start, targets } => {
+                    self.subscribe_targets(key, node, permissions, (start, targets, leave_ids), cost_bytes)?
                 }
-                for target in denied_targets {
-                    match target {
-                        Target::Group(group) => self.deny_join(key, group),
-                        Target::Prefix(prefix) => self.deny_subscription(key, prefix),
-                    }
+            }
+        } else {
+            match SubscriptionRequest::decode(frame)? {
+                SubscriptionRequest::Unsubscribe(prefix) => node.unsubscribe_prefix(key, prefix, cost_bytes),
+                SubscriptionRequest::Subscribe { start, targets } => {
+                    self.subscribe_targets(key, node, permissions, (start, targets, Vec::new()), cost_bytes)?
                 }
             }
         }
         self.connections[key].credit.add_request(cost_bytes);
         Ok(cost_bytes)
+    }
+
+    /// The last of `targets` have the unanswered leaves `leave_ids`.
+    fn subscribe_targets(
+        &mut self,
+        key: ClientKey,
+        node: &mut Node,
+        permissions: Option<Rc<Permissions>>,
+        (start, targets, leave_ids): (Start, Vec<Target>, Vec<u64>),
+        cost_bytes: usize,
+    ) -> Result<(), InputError> {
+        let leaves = Vec::from_iter(targets.iter().copied().rev().zip(leave_ids.into_iter().rev()));
+        let is_daemon_group_allowed = self.connections[key].is_daemon_group_allowed;
+        let (targets, denied_targets): (Vec<_>, Vec<_>) = targets.into_iter().partition(|&target| {
+            permissions.as_ref().is_none_or(|permissions| permissions.allows_target(target))
+                || (is_daemon_group_allowed && target == Target::Group(DAEMON_GROUP))
+                || matches!(target, Target::Group(group) if node.is_joined(key, group))
+        });
+        let group_count = targets.iter().filter(|target| matches!(target, Target::Group(_))).count();
+        let subscribed_count = &mut self.connections[key].receive_queue.subscribed_group_count;
+        *subscribed_count = (group_count as u32).max(*subscribed_count);
+        for (target, reason) in node.resubscribe_targets(key, start, &targets, &leaves, cost_bytes)? {
+            match target {
+                Target::Group(group) => self.refuse_join(key, group, reason),
+                Target::Prefix(prefix) => self.refuse_subscription(key, prefix, reason),
+            }
+        }
+        for target in denied_targets {
+            match target {
+                Target::Group(group) => self.deny_join(key, group),
+                Target::Prefix(prefix) => self.deny_subscription(key, prefix),
+            }
+        }
+        Ok(())
     }
 
     /// Ends `predecessor` if it is a session of this daemon with the capability `resending`, and with the uid of `key`.

@@ -242,6 +242,7 @@ impl Reader {
             self.subscriber.targets.retain(|other| *other != target);
             self.subscriber.targets.extend(is_member.then_some(target));
             self.leaving_id = self.leaving_id.filter(|_| is_member);
+            self.subscriber.unanswered_leave.take_if(|_| !is_member);
         }
         if cluster.now >= self.return_at {
             self.subscriber.poll_connection(cluster, rng, groups);
@@ -259,8 +260,10 @@ impl Reader {
         if is_due && cluster.can_change_membership(index) {
             self.membership_request = (!is_member, Some(index));
             if is_member {
-                self.leaving_id.get_or_insert(cluster.clients.connections[index].connection_id);
-                cluster.leave_group(index, group);
+                let connection_id = *self.leaving_id.get_or_insert(cluster.clients.connections[index].connection_id);
+                let new_leave = (CHANGING_GROUP, connection_id.rotate_left(32) ^ cluster.now.0);
+                let (_, leave_id) = *self.subscriber.unanswered_leave.get_or_insert(new_leave);
+                cluster.leave_target(index, Target::Group(group), leave_id);
             } else {
                 cluster.join_group(index, group);
             }

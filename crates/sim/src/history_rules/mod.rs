@@ -41,7 +41,7 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(self, SlowReplay | AbandonedReplay | UndoneLeave | LossInStopWithoutQuorum)
+        matches!(self, SlowReplay | AbandonedReplay | LossInStopWithoutQuorum)
     }
 }
 
@@ -62,7 +62,12 @@ pub(crate) enum Observation {
     Message {
         position: u64,
     },
-    /// A view in which the connection with this id leaves `group`.
+    /// A view in which the connection with this id joins `group`.
+    Join {
+        connection_id: u64,
+        group: String,
+    },
+    /// Likewise for a leave.
     Leave {
         connection_id: u64,
         group: String,
@@ -93,7 +98,7 @@ pub(crate) struct HistoryRules {
     ledger: Ledger,
     /// By host, the latest submission time of a request that has a position.
     ordered_submission_times: Vec<Time>,
-    /// By connection id and group, the position of the last leave.
+    /// By connection id and group, the position of a leave that no join has followed.
     leave_positions: BTreeMap<(u64, String), u64>,
 }
 
@@ -119,6 +124,10 @@ impl HistoryRules {
         match observation {
             Observation::Message { position } => {
                 self.ledger.add_message(generation, position);
+                None
+            }
+            Observation::Join { connection_id, group } => {
+                self.leave_positions.remove(&(connection_id, group));
                 None
             }
             Observation::Leave { connection_id, group, position } => {

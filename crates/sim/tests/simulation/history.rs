@@ -2,6 +2,7 @@
 
 mod bandwidth;
 mod impaired_sources;
+mod leaves;
 mod verdicts;
 
 use std::time::Duration;

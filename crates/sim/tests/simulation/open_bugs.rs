@@ -217,13 +217,6 @@ fn loss_of_the_ring_completes_every_replay() {
     assert_no_violation(ViolationKind::AbandonedReplay, &[29, 20, 2, 81, 22, 62, 153]);
 }
 
-/// Bug 3107.
-#[test]
-#[should_panic(expected = "UndoneLeave: ")]
-fn replay_has_no_message_from_after_a_leave() {
-    assert_no_violation(ViolationKind::UndoneLeave, &[11, 42, 60]);
-}
-
 /// Bug 2204.
 #[test]
 fn graceful_restart_of_a_majority_keeps_the_history() {

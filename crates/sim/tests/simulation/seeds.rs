@@ -141,3 +141,9 @@ fn request_during_a_replay_is_ordered_like_any_other() {
 fn replay_disconnects_no_fast_reader() {
     [42, 60, 12].into_iter().for_each(|seed| _ = run_history_faults(seed, TraceLevel::Off));
 }
+
+/// Bug 3107, as `UndoneLeave`.
+#[test]
+fn replay_has_no_message_from_after_a_leave() {
+    run_in_parallel(run_history_faults, [11, 42, 60]);
+}

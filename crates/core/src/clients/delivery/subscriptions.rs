@@ -54,6 +54,9 @@ impl Delivery {
                 clients.subscribers.deliver_event(output, client, &encode_event(event));
             }
             ConnectionItem::Outcome(counts) => clients.withhold_outcome(output, connection_id, counts),
+            ConnectionItem::EndedTargets { generation, end_positions } => {
+                clients.end_targets(output, client, generation, end_positions)
+            }
         }
     }
 }

@@ -15,7 +15,8 @@ use ordercast_wire::subscription::{HistoryGap, SUBSCRIPTION_FRAME, SubscriptionE
 
 use super::encode_event;
 use super::event_queue::{Entry, EventQueue};
-use super::targets::{LiveTargets, OwnedTarget, estimate_target_bytes};
+use super::targets::{LiveTargets, estimate_target_bytes};
+use crate::format::connection_record::OwnedTarget;
 use crate::format::messages::history::Span;
 use crate::format::routing::Route;
 use crate::history::ReplayPage;

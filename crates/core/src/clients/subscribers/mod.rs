@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod deferred_join;
+mod ended_targets;
 mod event_queue;
 mod handover;
 mod pool;
@@ -20,6 +21,7 @@ use crate::history::{ReplayOutput, ReplayPage, Replays};
 use crate::transport::context::Context;
 use crate::{ClientKey, Output, Time};
 pub(crate) use abandonment::FinalReplays;
+pub(crate) use ended_targets::{EndedTargets, LeavingMember};
 use pool::Pool;
 pub(crate) use replay::Replay;
 use replay::StreamState;
@@ -93,6 +95,10 @@ impl Subscribers {
 
     pub fn is_replaying(&self, client: ClientKey) -> bool {
         self.replays.contains_key(&client)
+    }
+
+    pub fn find_ended_targets(&mut self, client: ClientKey) -> Option<&mut EndedTargets> {
+        self.replays.get_mut(&client)?.ended_targets.as_deref_mut()
     }
 
     /// Returns the notice for a stream that ends now for `reason`. Ending a replay discards the events that it has not reached.

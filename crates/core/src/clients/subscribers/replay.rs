@@ -12,6 +12,7 @@ use std::time::Duration;
 use ordercast_wire::subscription::{HistoryGap, Start, Target};
 
 use super::deferred_join::{DeferredJoin, ReplayState};
+use super::ended_targets::EndedTargets;
 use super::event_queue::Entry;
 use super::handover::Handover;
 use super::pool::Pool;
@@ -53,6 +54,8 @@ pub(crate) struct Replay {
     /// `None` once the SUBSCRIBE is submitted.
     deferred_join: Option<DeferredJoin>,
     pub(super) handover: Handover,
+    /// Present up to the join, if the SUBSCRIBE has leaves. That is then not deferred.
+    pub(super) ended_targets: Option<Box<EndedTargets>>,
     /// What this replay counts in the pool, and in addition for its targets in the receive budget.
     pub(super) pooled_bytes: usize,
     target_bytes: usize,
@@ -69,13 +72,21 @@ fn compute_page_bytes(space: ReceiveSpace, pool: &Pool) -> usize {
 }
 
 impl Replay {
-    pub fn new(client: ClientKey, start: Start, targets: &[Target], connection: (u64, bool)) -> Self {
+    pub fn new(
+        client: ClientKey,
+        start: Start,
+        targets: &[Target],
+        connection: (u64, bool),
+        ended_targets: Option<EndedTargets>,
+    ) -> Self {
+        let has_prefix = targets.iter().any(|target| matches!(target, Target::Prefix(_)));
         let (connection_id, receives_own_messages) = connection;
         Self {
             client,
             start,
             phase: ReplayPhase::New,
-            deferred_join: Some(DeferredJoin::new(targets.iter().any(|target| matches!(target, Target::Prefix(_))))),
+            deferred_join: ended_targets.is_none().then(|| DeferredJoin::new(has_prefix)),
+            ended_targets: ended_targets.map(Box::new),
             handover: Handover::new(targets, connection_id, receives_own_messages),
             pooled_bytes: 0,
             target_bytes: 0,
@@ -122,9 +133,13 @@ impl Replay {
             && byte_count + frame.len() <= if byte_count == 0 { max_first_bytes } else { max_bytes }
         {
             byte_count += frame.len();
-            output.deliver_frame(self.client, frame);
+            match &mut self.ended_targets {
+                Some(targets) => targets.filter_frame(frame, |frame| output.deliver_frame(self.client, frame)),
+                None => output.deliver_frame(self.client, frame),
+            }
             self.handover.output.pop_entry();
         }
+        self.ended_targets.take_if(|targets| targets.is_finished);
         self.released_bytes += byte_count;
     }
 
@@ -227,6 +242,7 @@ impl Replay {
         let (after, through) = match (handover.find_refill_span(), handover.join_position) {
             (Some(span), _) => (Some(span.after), Some(span.through)),
             _ if handover.has_gap || handover.has_reached_join() => return,
+            _ if self.ended_targets.as_deref().is_some_and(EndedTargets::is_awaiting_leaves) => return,
             (None, Some(join_position)) => (self.get_position(), Some(join_position)),
             (None, None) => {
                 let awaits_join = self.deferred_join.is_none() && handover.position.is_some();

@@ -8,31 +8,7 @@ use ordercast_wire::frame::split_frame;
 use ordercast_wire::subscription::{SUBSCRIPTION_FRAME, SubscriptionEvent, Target};
 
 use crate::base::member_list::locate_members;
-use crate::format::prefix_table::OwnedPrefix;
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum OwnedTarget {
-    Group(Box<str>),
-    Prefix(OwnedPrefix),
-}
-
-impl From<Target<'_>> for OwnedTarget {
-    fn from(target: Target) -> Self {
-        match target {
-            Target::Group(group) => Self::Group(group.into()),
-            Target::Prefix(prefix) => Self::Prefix(prefix.into()),
-        }
-    }
-}
-
-impl OwnedTarget {
-    pub fn as_target(&self) -> Target<'_> {
-        match self {
-            Self::Group(group) => Target::Group(group),
-            Self::Prefix(prefix) => Target::Prefix(prefix.as_prefix()),
-        }
-    }
-}
+use crate::format::connection_record::OwnedTarget;
 
 /// Returns about the memory of one copy of `target` in a table.
 pub(super) fn estimate_target_bytes(target: Target) -> usize {

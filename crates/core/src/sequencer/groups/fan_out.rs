@@ -101,6 +101,10 @@ impl Sequencer {
             }
             RecordType::Connection if !body.is_empty() => match postcard::from_bytes(split_member(body)?.1.0)? {
                 ConnectionRecord::Subscribe { groups, .. } => sum_views(&mut groups.iter().map(String::as_bytes)),
+                ConnectionRecord::Resubscribe { mut groups, mut prefixes, leaves, .. } => {
+                    leaves.into_iter().for_each(|(target, _)| target.add_to_lists(&mut groups, &mut prefixes));
+                    sum_views(&mut groups.iter().map(String::as_bytes))
+                }
                 _ => FanOut::default(),
             },
             RecordType::Disconnect => {

@@ -12,6 +12,7 @@ impl Sequencer {
         digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
         digest.add_words([self.group_table_checksum.into(), self.subscriptions.get_checksum()]);
         self.outcomes.add_to_digest(&mut digest);
+        self.leaves.add_to_digest(&mut digest);
         for daemons in [&self.suspended_daemons, &self.replicas.all, &self.waiting_daemons] {
             daemons.add_to_digest(&mut digest);
         }

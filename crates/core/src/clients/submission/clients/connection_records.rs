@@ -2,17 +2,18 @@
 //!
 //! A record that completes no request of the client has the cost 0, and the client sees no confirmation of it.
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use ordercast_wire::limits::DIRECT_ADDRESS_PREFIX;
 use ordercast_wire::predecessor::{Outcome, Predecessor};
+use ordercast_wire::request::Request;
 use ordercast_wire::session::JoinRefusal;
 use ordercast_wire::subscription::{Prefix, Start, Target};
 
 use super::{ClientTable, OrderedRequest, RequestHeader};
 use crate::clients::delivery::Delivery;
-use crate::clients::subscribers::Replay;
+use crate::clients::subscribers::{EndedTargets, LeavingMember, Replay};
 use crate::format::connection_record::{
-    ConnectionRecord, MAX_PREFIXES_PER_CONNECTION, MAX_TARGETS_PER_RECORD, RequestCounts,
+    ConnectionRecord, MAX_PREFIXES_PER_CONNECTION, MAX_TARGETS_PER_RECORD, OwnedTarget, RequestCounts,
 };
 use crate::format::datagram::append_encoded;
 use crate::format::record::RecordType;
@@ -21,7 +22,7 @@ use crate::{ClientKey, Config, Output, ResumptionFailure};
 /// A violation of the client protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ResumptionError {
-    #[error("a SUBSCRIBE with a start in the past follows another JOIN or SUBSCRIBE")]
+    #[error("a SUBSCRIBE with a start in the past, or with leaves, follows another JOIN or SUBSCRIBE")]
     LateReplay,
     #[error("a PREDECESSOR precedes the OUTCOME of the previous one")]
     PendingQuery,
@@ -86,9 +87,12 @@ impl ClientTable {
     }
 
     fn queue_record(&mut self, connection_id: u64, header: RequestHeader, record: &ConnectionRecord) {
+        self.queue_parts(connection_id, header, [&encode_record(record), &[], &[]]);
+    }
+
+    fn queue_parts(&mut self, connection_id: u64, header: RequestHeader, parts: [&[u8]; 3]) {
         self.count_record(connection_id, header);
         let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
-        let parts = [&encode_record(record)[..], &[], &[]];
         connection.queue_request(&mut self.origin, &mut self.windows, connection_id, header, parts);
     }
 
@@ -169,22 +173,66 @@ impl ClientTable {
         costs.filter(|&cost_bytes| cost_bytes == 0).count()
     }
 
-    pub fn unsubscribe_prefix(&mut self, client: ClientKey, prefix: Prefix, cost_bytes: usize) {
+    /// The sequencer remembers the position of any `leave_id`.
+    pub fn unsubscribe_prefix(&mut self, client: ClientKey, prefix: Prefix, leave_id: Option<u64>, cost_bytes: usize) {
         let Some(connection_id) = self.find_connection_id(client) else { return };
-        self.queue_record(connection_id, self.build_header(cost_bytes), &ConnectionRecord::Unsubscribe(prefix.into()));
+        let record = match leave_id {
+            Some(leave_id) => ConnectionRecord::TrackedUnsubscribe { prefix: prefix.into(), leave_id },
+            None => ConnectionRecord::Unsubscribe(prefix.into()),
+        };
+        self.queue_record(connection_id, self.build_header(cost_bytes), &record);
     }
 
-    /// See [`Node::subscribe_targets`](crate::Node::subscribe_targets).
+    /// Like [`Self::unsubscribe_prefix`], for a `group` of at most 255 bytes.
+    pub fn leave_group(&mut self, client: ClientKey, group: &str, leave_id: Option<u64>, cost_bytes: usize) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
+        let changes = connection.changes.get_or_insert_default();
+        let header = RequestHeader {
+            change_count: 1,
+            charge: self.windows.groups.compute_charge(
+                Request::Leave(group),
+                connection_id,
+                changes.count_changes(),
+                None,
+            ),
+            ..RequestHeader::new(RecordType::Leave, cost_bytes, self.caller_time)
+        };
+        changes.add_change(group, false);
+        let (name_length, suffix) = ([group.len() as u8], leave_id.map(u64::to_le_bytes));
+        self.queue_parts(connection_id, header, [&name_length, group.as_bytes(), suffix.as_slice().as_flattened()]);
+    }
+
+    /// Handles a [`ConnectionItem::EndedTargets`](crate::format::connection_record::ConnectionItem::EndedTargets).
+    pub fn end_targets(
+        &mut self,
+        output: &mut dyn Output,
+        client: ClientKey,
+        generation: u64,
+        end_positions: Vec<(OwnedTarget, u64)>,
+    ) {
+        let Some(connection_id) = self.find_connection_id(client) else { return };
+        let member = LeavingMember { generation, member: self.connections[&connection_id].member.to_vec() };
+        match self.subscribers.find_ended_targets(client) {
+            Some(ended_targets) => ended_targets.add_leaves(member, end_positions),
+            None => end_positions.iter().for_each(|(target, position)| {
+                self.subscribers.deliver_event(output, client, &member.encode_leave_event(target, *position))
+            }),
+        }
+    }
+
+    /// See [`Node::resubscribe_targets`](crate::Node::resubscribe_targets), and [`ConnectionRecord::Resubscribe`] for `leave_ids`.
     pub fn subscribe_targets<'a>(
         &mut self,
         (config, delivery): (&Config, Option<&Delivery>),
         client: ClientKey,
         (start, targets): (Start, &[Target<'a>]),
+        leave_ids: &HashMap<Target<'a>, Option<u64>>,
         cost_bytes: usize,
     ) -> Result<Vec<(Target<'a>, JoinRefusal)>, ResumptionError> {
         let Some(connection_id) = self.find_connection_id(client) else { return Ok(Vec::new()) };
         let connection = self.connections.get_mut(&connection_id).expect("the connection is open");
-        if std::mem::replace(&mut connection.has_joined, true) && start != Start::Now {
+        if std::mem::replace(&mut connection.has_joined, true) && (start != Start::Now || !leave_ids.is_empty()) {
             return Err(ResumptionError::LateReplay);
         }
         let (mut accepted_targets, mut refusals) = (Vec::new(), Vec::new());
@@ -208,30 +256,39 @@ impl ClientTable {
                 _ => refusals.push((target, JoinRefusal::MembershipLimit)),
             }
         }
-        // A stop does not wait for a replay.
-        let awaits_replay = start != Start::Now && !self.is_stopping;
+        // A stop does not wait for a replay, and a replay waits for the positions of the leaves.
+        let awaits_replay = start != Start::Now && !self.is_stopping && leave_ids.is_empty();
         connection.is_join_deferred |= awaits_replay;
         let recipient = (connection_id, connection.receives_own_messages);
-        let replay = (start != Start::Now).then(|| Replay::new(client, start, &accepted_targets, recipient));
+        let replay = (start != Start::Now).then(|| {
+            let ended_targets = (!leave_ids.is_empty()).then(|| EndedTargets::new(&accepted_targets));
+            Replay::new(client, start, &accepted_targets, recipient, ended_targets)
+        });
         self.subscribers.add_subscriber(client, replay);
         let record_count = accepted_targets.len().div_ceil(MAX_TARGETS_PER_RECORD).max(1);
         let mut chunks = accepted_targets.chunks(MAX_TARGETS_PER_RECORD);
         for is_last_record in (1..=record_count).map(|number| number == record_count) {
-            let (mut groups, mut prefixes) = (Vec::new(), Vec::new());
-            for target in chunks.next().unwrap_or_default() {
-                match *target {
-                    Target::Group(group) => groups.push(group.to_owned()),
-                    Target::Prefix(prefix) => prefixes.push(prefix.into()),
+            let (mut groups, mut prefixes, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
+            let chunk = chunks.next().unwrap_or_default();
+            for &target in chunk {
+                match leave_ids.get(&target) {
+                    Some(&leave_id) => leaves.push((target.into(), leave_id)),
+                    None => OwnedTarget::from(target).add_to_lists(&mut groups, &mut prefixes),
                 }
             }
             let header = RequestHeader {
-                change_count: groups.len() as u16,
+                change_count: chunk.iter().filter(|target| matches!(target, Target::Group(_))).count() as u16,
                 awaits_replay,
-                charge: self.windows.groups.compute_subscription_charge(groups.len() + prefixes.len()),
+                charge: self.windows.groups.compute_subscription_charge(chunk.len()),
                 ..self.build_header(if is_last_record { cost_bytes } else { 0 })
             };
             let limit_bytes = config.tuning.max_group_table_bytes;
-            let record = ConnectionRecord::Subscribe { groups, prefixes, limit_bytes, is_last_record };
+            let record = if leaves.is_empty() {
+                ConnectionRecord::Subscribe { groups, prefixes, limit_bytes, is_last_record }
+            } else {
+                self.subscribers.find_ended_targets(client).into_iter().for_each(EndedTargets::await_item);
+                ConnectionRecord::Resubscribe { groups, prefixes, leaves, limit_bytes, is_last_record }
+            };
             self.queue_record(connection_id, header, &record);
         }
         Ok(refusals)
