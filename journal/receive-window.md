@@ -15,14 +15,15 @@ That design had a window of half the receive limit, within the libraries' unchan
 | A wait for an event doubles the window | It fails at the limit, as before | The window is always larger, so that wait cannot hang, and needs no frame |
 | An unread WINDOW stops the measurement of the lag | It suspends the window | The connection then behaves as it did before, and the rule needs no exception |
 | WINDOW is handled in order, like FLUSH | The daemon scans each read for it | Behind a request that waits for buffer space, it would stall a fast reader |
-| Nothing for own messages | More than half a limit of them suspends the window | The manual tells a program that sends to itself to receive after `ReceiveBufferFull`. It would have got `slow_reader` instead |
+| Nothing for own messages | More than half a limit of deferred events suspends the window, for a resuming client only if one is its own | The manual tells a program that sends to itself to receive after `ReceiveBufferFull`. It would have got `slow_reader` instead |
 
 ## Costs and limits
 
 - A library that waits can buffer 10 MiB with the default limit instead of 8, and 2 MiB with a limit of 64 KiB. Where the window does not apply, that is 21 and 5 MiB.
 - A client writes 13 bytes for each 256 KiB. The daemon decodes each deferred message of such a client once more, for its sender.
-- A program that receives other clients' messages only after `ReceiveBufferFull` no longer gets that error. It is a slow reader, as it always was with shared memory.
-- A burst that exceeds the window and the limit together gives `slow_reader`. With `resume`, nothing is lost.
+- A resuming program that receives other clients' messages only after `ReceiveBufferFull` no longer gets that error. It is a slow reader, as it always was with shared memory.
+- A burst that exceeds the window and the limit together gives a resuming client `slow_reader`, and nothing is lost.
+- A replay has only the margin of 1.5 MiB, because a library keeps the window of each ended connection.
 - Rust and C take an OUTCOME in order with the events, so a replay that precedes it counts against their read-ahead, on both transports.
 - A `flush` in a long replay can [evict a fast reader](bug-4480-receive-window-evicts-readers.md).
 - In a stop, the window ends, so a waiting call can still fail with `ReceiveBufferFull`.

@@ -10,8 +10,8 @@ pub const WINDOW_FRAME: u8 = 0x0a;
 
 /// A client writes a [`Window`] whenever its `consumed_bytes` has grown by this much.
 pub const WINDOW_UPDATE_BYTES: u64 = 256 << 10;
-/// The window has the receive limit, the enlargement of the socket's buffer, and this. It covers the consumed bytes that
-/// are not reported yet, and a message of the largest size.
+/// The window has this, and outside a replay the receive limit and the enlargement of the socket's buffer. It covers the
+/// consumed bytes that are not reported yet, and a message of the largest size.
 pub const WINDOW_MARGIN_BYTES: usize = 3 << 19;
 
 /// Returns a size that the unreceived messages within a window never reach.

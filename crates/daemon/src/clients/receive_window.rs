@@ -1,7 +1,7 @@
 //! The offset in a socket's stream from which events wait for the application, while control frames continue.
 //!
-//! Invariant: the window is at least what a library without one and its socket can hold together. So it makes no
-//! reader a slow one. See `journal/receive-window.md`.
+//! Invariant: outside a replay, which the node paces, the window is at least what a library without one and its socket
+//! can hold together. So it makes no reader a slow one. See `journal/receive-window.md`.
 
 use ordercast_core::ClientKey;
 use ordercast_wire::event::{MESSAGE_FRAME, Message};
@@ -68,18 +68,26 @@ impl Connection {
 
     /// Whether the next event must wait for a window frame. The rest of a fragmented one never does.
     ///
-    /// The window does not apply while the daemon cannot learn of its growth. Nor does it to a client that sends to
-    /// itself without receiving: its library then fails a wait, before those messages exceed the receive limit here.
+    /// The window does not apply while the daemon cannot learn of its growth.
     #[inline]
     pub fn is_window_full(&self) -> bool {
         let Output::Socket(output) = &self.output else { return false };
         let Some(window) = &output.window else { return false };
-        let limit_bytes = self.receive_queue.get_limit_bytes();
-        let window_bytes = limit_bytes + self.extra_socket_bytes + WINDOW_MARGIN_BYTES;
-        output.get_stream_bytes().saturating_sub(window.consumed_bytes) >= window_bytes as u64
+        // A replay gains nothing from more, and a library keeps the unreceived window of each connection that has ended.
+        let is_replaying = self.receive_queue.held_bytes > 0;
+        let live_bytes = if is_replaying { 0 } else { self.receive_queue.get_limit_bytes() + self.extra_socket_bytes };
+        output.get_stream_bytes().saturating_sub(window.consumed_bytes) >= (live_bytes + WINDOW_MARGIN_BYTES) as u64
             && !(self.is_input_closed || window.is_input_stalled)
-            && window.own_deferred_bytes <= limit_bytes / 2
+            && (is_replaying || !self.prefers_full_buffer(window))
             && !self.receive_queue.deferred.has_partial_frame()
+    }
+
+    /// Whether the library should fail a wait, before the deferred events exceed the receive limit here. A program may
+    /// receive only after that error. One that resumes loses no message as a slow reader, and does not expect the error
+    /// unless it sends to itself.
+    fn prefers_full_buffer(&self, window: &ReceiveWindow) -> bool {
+        self.receive_queue.deferred.get_byte_count() > self.receive_queue.get_limit_bytes() / 2
+            && (self.access.resending_uid.is_none() || window.own_deferred_bytes > 0)
     }
 }
 

@@ -40,9 +40,39 @@ fn events_beyond_the_window_wait_until_the_application_receives() {
     }
 }
 
+/// Returns whether the flush after 200,000 further bytes has failed with `ReceiveBufferFull`.
+fn deliver_and_flush(fixture: &mut Fixture, reader: &mut Reader) -> bool {
+    fixture.deliver_messages(std::slice::from_mut(reader), 40_000, 200_000);
+    let is_buffer_full = matches!(reader.connection.flush(Some(Duration::ZERO)), Err(Error::ReceiveBufferFull));
+    fixture.run_iterations(STEP);
+    is_buffer_full
+}
+
+/// Bug 4483. The messages are those of other clients.
+#[test]
+fn reader_that_receives_only_at_a_full_buffer_is_not_evicted() {
+    let (mut fixture, mut reader) = create_flushing_reader(40_000, 0);
+    for _ in 0..2 {
+        assert!((0..50).any(|_| deliver_and_flush(&mut fixture, &mut reader)), "no flush has failed");
+        (0..5).for_each(|_| fixture.run_iterations(SECOND));
+        fixture.drain_reader(&mut reader);
+    }
+}
+
+/// Bug 4484.
+#[test]
+fn window_of_a_replay_excludes_the_receive_limit() {
+    let (mut fixture, mut reader) = create_flushing_reader(40_000, 0);
+    fixture.clients.record_held_bytes(reader.key, 1);
+    assert!(!(0..12).any(|_| deliver_and_flush(&mut fixture, &mut reader)));
+    assert!(get_deferred_bytes(&fixture, &reader) > MIB / 2);
+    fixture.drain_reader(&mut reader);
+}
+
 #[test]
 fn reader_that_only_flushes_is_evicted() {
-    let (mut fixture, reader) = create_flushing_reader(40_000, 10 * MIB);
+    let (mut fixture, mut reader) = create_flushing_reader(40_000, 0);
+    (0..10 * MIB / 200_000).for_each(|_| _ = deliver_and_flush(&mut fixture, &mut reader));
     (0..5).for_each(|_| fixture.run_iterations(SECOND));
     assert!(!fixture.is_connected(&reader));
 }
