@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
+use super::activation_hold::ActivationHold;
 use super::round_urgency::RoundUrgency;
 use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
@@ -25,6 +26,7 @@ const MAX_REQUESTS_PER_VISIT: usize = 64;
 pub(crate) struct ControlRecordQueue {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
+    admission_hold: ActivationHold,
     ack_at: Time,
     round_urgency: RoundUrgency,
     round_query_at: Time,
@@ -34,16 +36,19 @@ fn is_admission(record: &ControlRecord) -> bool {
     matches!(record, ControlRecord::Admit(_))
 }
 
-/// Each admitted daemon is sent the list of all others, so a founder waits until earlier ones have acknowledged that.
-fn count_due_admissions(sequencer: &Sequencer, streams: &Streams) -> usize {
-    if !streams.is_loaded_founder {
-        return usize::MAX;
-    }
-    MAX_UNCONFIRMED_COUNT
-        .saturating_sub(sequencer.iterate_active_daemons().filter(|(_, each)| !each.is_confirmed).count())
-}
-
 impl ControlRecordQueue {
+    /// Each admitted daemon is sent the list of all others, so a founder waits until earlier ones have acknowledged that.
+    fn count_due_admissions(&self, sequencer: &Sequencer, streams: &Streams) -> usize {
+        if self.admission_hold.is_holding(sequencer) {
+            return 0;
+        }
+        if !streams.is_loaded_founder {
+            return usize::MAX;
+        }
+        MAX_UNCONFIRMED_COUNT
+            .saturating_sub(sequencer.iterate_active_daemons().filter(|(_, each)| !each.is_confirmed).count())
+    }
+
     /// A change of the ring or of a feed may have lost this upstream's last records.
     pub fn repeat_acks(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) {
         self.ack_at = now;
@@ -63,7 +68,8 @@ impl ControlRecordQueue {
         self.push_request(record, |_| false);
     }
 
-    pub fn request_admission(&mut self, identity: Identity) {
+    pub fn request_admission(&mut self, sequencer: &Sequencer, identity: Identity) {
+        self.admission_hold.update_requests(sequencer, true);
         let incarnation = identity.incarnation;
         self.push_request(
             ControlRecord::Admit(identity),
@@ -109,7 +115,7 @@ impl ControlRecordQueue {
 
     pub fn has_records(&self, sequencer: &Sequencer, streams: &Streams) -> bool {
         !self.requests.is_empty()
-            && (count_due_admissions(sequencer, streams) > 0 || !self.requests.iter().all(is_admission))
+            && (self.count_due_admissions(sequencer, streams) > 0 || !self.requests.iter().all(is_admission))
     }
 
     /// Whether a safe message or a confirmation round waits for an acknowledgement that this member has.
@@ -176,9 +182,10 @@ impl ControlRecordQueue {
 
     /// Returns the requests and acknowledgements to put into the log now.
     pub fn take_records(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) -> Vec<ControlRecord> {
-        let mut admission_indexes = 0..count_due_admissions(sequencer, streams);
+        let mut admission_indexes = 0..self.count_due_admissions(sequencer, streams);
         let is_due = |record: &mut ControlRecord| !is_admission(record) || admission_indexes.next().is_some();
         let mut records = Vec::from_iter(self.requests.extract_if(.., is_due).take(MAX_REQUESTS_PER_VISIT));
+        self.admission_hold.update_requests(sequencer, self.requests.iter().any(is_admission));
         if now >= self.ack_at || self.has_urgent_acks(sequencer, streams) {
             self.ack_at = now + ACK_INTERVAL;
             let mut acks = Vec::new();

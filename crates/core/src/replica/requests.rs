@@ -25,7 +25,7 @@ impl Replica {
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return false };
         let Upstream { replicated, leaf_detector, control_records, incarnation, .. } = upstream;
         if replicated.sequencer.can_admit(&identity) {
-            control_records.request_admission(identity);
+            control_records.request_admission(&replicated.sequencer, identity);
             return true;
         }
         let Some(slot) = replicated.sequencer.find_slot(identity.incarnation) else { return false };

@@ -91,7 +91,7 @@ impl SafeMessages {
         self.waiting_records.contains_key(&(origin, connection_id))
     }
 
-    pub(super) fn get_released_id(&self) -> u64 {
+    pub fn get_released_id(&self) -> u64 {
         self.released.id
     }
 

@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::controller::activation_hold::ActivationHold;
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
 use crate::format::record::{Attachment, ControlRecord, StateChange};
 use crate::format::timeouts::Timeouts;
@@ -20,6 +21,7 @@ pub(crate) struct StateChangeBatcher {
     recorded_at: HashMap<Slot, Time>,
     /// For each [`ChangeKind`], since when a change has been due without being written.
     held_since: [Option<Time>; ChangeKind::ALL.len()],
+    resumption_hold: ActivationHold,
 }
 
 impl StateChangeBatcher {
@@ -35,10 +37,10 @@ impl StateChangeBatcher {
         let token_timeout = conditions.get_token_timeout();
         self.recorded_at.retain(|_, &mut recorded_at| now - recorded_at < token_timeout);
         requests.due.retain(|(_, attachment)| !self.recorded_at.contains_key(&attachment.slot));
-        // Each change restarts the round of every unreleased safe message, so a series of resumptions would starve them.
-        if sequencer.has_running_quorum() && sequencer.safe.is_awaiting_change() {
-            requests.due.retain(|&(change, _)| change != StateChange::Resume);
-        }
+        let is_resumption = |&(change, _): &(StateChange, Attachment)| change == StateChange::Resume;
+        let is_holding = self.resumption_hold.is_holding(sequencer);
+        self.resumption_hold.update_requests(sequencer, is_holding && requests.due.iter().any(is_resumption));
+        requests.due.retain(|request| !(is_holding && is_resumption(request)));
         for kind in ChangeKind::ALL {
             let is_of_kind = |change: StateChange| ChangeKind::classify_change(change) == kind;
             let is_for_follower = |&(change, attachment): &(StateChange, Attachment)| {
