@@ -26,8 +26,10 @@ pub(in crate::sequencer) const FIRST_STEP_COST: usize = 2048;
 const LATER_STEP_COST: usize = 512;
 /// The time between two later steps.
 pub(crate) const DEPARTURE_STEP_INTERVAL: Duration = Duration::from_millis(8);
+/// From this version, daemons that are removed in separate records share their steps.
+const MERGED_DEPARTURE_VERSION: u8 = 9;
 
-/// Connections that ended in one record, and therefore share one view in each group.
+/// Ended connections that share one view in each group.
 #[derive(Serialize, Deserialize)]
 struct Departure {
     /// A [`ViewCause`].
@@ -68,12 +70,21 @@ impl Sequencer {
     }
 
     /// Removes the daemons in `slots` from their group, and then their connections from all groups.
+    ///
+    /// Each restart is a removal of its own, and all suspended daemons can restart at once. So they divide the cost of one
+    /// first step, and the remainders form one departure.
     pub(in crate::sequencer) fn remove_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
         slots.iterate_slots().for_each(|slot| self.end_connections((slot, 0)..=(slot, u64::MAX)));
         let mut departure = self.build_departure(slots, cause);
         self.remove_departed_members(&departure, DAEMON_GROUP);
-        self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
-        self.queue_if_incomplete(departure);
+        let can_merge = self.get_settings().protocol_version >= MERGED_DEPARTURE_VERSION;
+        let other_count = self.suspended_daemons.count_slots() as usize + self.departures.removed_names.len();
+        let share_count = if can_merge { 1 + other_count } else { 1 };
+        self.run_departure_step(&mut departure, FIRST_STEP_COST / share_count, false);
+        match self.departures.queue.iter_mut().find(|queued| can_merge && queued.cause == departure.cause) {
+            Some(queued) => queued.keys.extend(departure.keys),
+            None => self.queue_if_incomplete(departure),
+        }
         for slot in slots.iterate_slots() {
             if self.has_connections(slot) {
                 self.departures.removed_names.insert(slot, self.get_daemon(slot).identity.name.clone());

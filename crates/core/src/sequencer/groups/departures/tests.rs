@@ -3,11 +3,13 @@ use ordercast_wire::frame::split_frame;
 
 use super::*;
 use crate::format::datagram::Identity;
+use crate::format::dynamic_settings::DynamicSettings;
 use crate::format::host_list::HostList;
 use crate::format::item::CLUSTER_ITEM;
 use crate::format::record::{ControlRecord, StateChange, encode_disconnects};
 use crate::format::status::{RemovalReason, SuspensionReason};
 use crate::format::version::{SUPPORTED_VERSIONS, decode_versioned};
+use crate::sequencer::GenerationSettings;
 
 const GROUP_COUNT: usize = 20_000;
 const LARGE_ID: u64 = 1 << 40;
@@ -194,4 +196,30 @@ fn connection_in_one_group_does_not_wait_for_the_others_of_its_record() {
     sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &[LARGE_ID, LARGE_ID + 1])).unwrap();
     let later_view_count = GROUP_COUNT - FIRST_STEP_COST - (LATER_STEP_COST - 1);
     assert_eq!(take_updates(&mut sequencer)[1], (1, DepartureUpdate::Complete(vec![LARGE_ID + 1]), later_view_count));
+}
+
+#[test]
+fn suspended_daemons_that_restart_together_share_their_views_from_version_9() {
+    const DAEMON_COUNT: u64 = 100;
+    const SHARED_GROUP_COUNT: usize = 200;
+    let count_views = |protocol_version| {
+        let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
+        for number in 1..=DAEMON_COUNT + 1 {
+            let slot = admit_daemon(&mut sequencer, number);
+            (0..SHARED_GROUP_COUNT)
+                .for_each(|index| join_group(&mut sequencer, slot, number << 40, &format!("g{index}")));
+        }
+        sequencer.settings = GenerationSettings::new(DynamicSettings { protocol_version, ..sequencer.get_settings() });
+        let slots = DaemonSet::from_iter(1..=DAEMON_COUNT as Slot);
+        sequencer.change_state(StateChange::Suspend(SuspensionReason::Silent), &slots);
+        sequencer.effects.items.take_items();
+        for slot in slots.iterate_slots() {
+            sequencer.change_state(StateChange::Remove(RemovalReason::Restart), &DaemonSet::from_slot(slot));
+        }
+        let views = [take_views(&mut sequencer), take_later_views(&mut sequencer)].concat();
+        assert!((0..SHARED_GROUP_COUNT).all(|index| sequencer.count_members(format!("g{index}").as_bytes()) == 1));
+        views.iter().filter(|(group, _)| group != DAEMON_GROUP).count()
+    };
+    assert_eq!(count_views(8), DAEMON_COUNT as usize * SHARED_GROUP_COUNT);
+    assert!(count_views(9) < count_views(8) / 10, "{} views", count_views(9));
 }
