@@ -296,6 +296,8 @@ impl Timeouts {
     pub const PLAN_INTERVAL: Timeout = Timeout::from_millis(10);
     /// After a token timeout, so that a snapshot does not compete with the backlog.
     pub const PROMOTION_DELAY: Timeout = Timeout::from_millis(300);
+    /// How long the respread of a complete ring waits for new followers. The failure of one domain may stop that ring.
+    pub const MAX_RESPREAD_DELAY: Timeout = Timeout::from_millis(3000);
     /// A daemon is promoted only within this time after an answer.
     pub const MAX_PROMOTION_ANSWER_AGE: Timeout = Timeout::from_millis(25);
     /// How long a learner that is ready waits for the others.

@@ -104,9 +104,8 @@ impl Member {
         self.reformation = Reformation::new(context, index);
         self.forwarding = Forwarding::default();
         (self.delivered_position, self.min_working_visit_count) = (0, 0);
-        self.planner.begin_epoch();
+        self.planner.begin_epoch(context, &self.ring.config, &mut self.upstream.replicated.sequencer);
         self.lease.begin_epoch();
-        self.upstream.replicated.sequencer.end_export();
     }
 
     /// Whether the token has moved recently enough for this member to offer its services.

@@ -453,11 +453,13 @@ impl Replica {
         if is_known || !is_consistent {
             return;
         }
-        let epoch = config.epoch;
+        let (epoch, is_planned) = (config.epoch, config.reason != ReformationReason::TokenTimeout);
         ring.install_config(context, config, incarnation);
         let is_member = ring.index.is_some();
-        // The fault that has ended the last epoch may have made this replica late.
-        self.lateness_meter.clear_samples();
+        // The fault that has ended the last epoch may have made this replica late. A planned change affects only members.
+        if is_member || !is_planned {
+            self.lateness_meter.clear_samples();
+        }
         self.min_transfer_number =
             self.min_transfer_number.max(get_first_transfer_number(epoch + u32::from(is_member)));
         self.stage = match std::mem::take(&mut self.stage) {
@@ -477,6 +479,10 @@ impl Replica {
                 }
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
                 None => self.end_stage(context, Stage::Learner(learner)),
+            },
+            Stage::Learner(mut learner) => match learner.continue_learning(context) {
+                true => Stage::Learner(learner),
+                false => self.end_stage(context, Stage::Learner(learner)),
             },
             stage => self.end_stage(context, stage),
         };
@@ -651,7 +657,14 @@ impl Replica {
             Stage::Learner(learner) => {
                 // A stalled ring can complete the promotion until its members give up, which is after one such limit.
                 let expires_at = learner.channel.heard_at.unwrap_or_default() + 2 * context.get_absence_limit();
-                learner.poll_output(context).is_err() || context.check_deadline(expires_at)
+                match learner.poll_output(context) {
+                    Ok(None) => context.check_deadline(expires_at),
+                    Ok(Some(config)) => {
+                        self.handle_decision(context, config);
+                        false
+                    }
+                    Err(Malformed) => true,
+                }
             }
             Stage::Follower(follower) => match follower.poll_output(context) {
                 Ok(None) => follower.has_ended(),

@@ -11,7 +11,8 @@ use crate::controller::failure_detector::ProgressTracker;
 use crate::format::checked_frame::decode_message;
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::host_list::HostList;
-use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage};
+use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage, can_continue_transfers};
+use crate::format::ring_config::RingConfig;
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::Ring;
@@ -53,7 +54,8 @@ impl Learner {
         }
     }
 
-    pub fn poll_output(&mut self, context: &mut Context) -> Result<(), Malformed> {
+    /// Returns the next ring, if the leader has stated one. The caller installs it, and polls again.
+    pub fn poll_output(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
         let mut step_bytes = 0;
         while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
             if step_bytes >= MAX_STEP_BYTES {
@@ -62,6 +64,11 @@ impl Learner {
             }
             let frame_bytes = frame.len();
             let part = decode_message(frame).inspect_err(|_| context.counters.malformed_datagram_count += 1)?;
+            if let TransferMessage::Config(config) = part {
+                self.channel.consume(context.now, frame_bytes);
+                context.wake_now();
+                return Ok(Some(config));
+            }
             let cost_factor = if matches!(part, TransferMessage::Groups(_)) { GROUP_COST_FACTOR } else { 1 };
             if !self.load_part(context, part)? {
                 break;
@@ -74,7 +81,7 @@ impl Learner {
             return Err(Malformed);
         }
         self.channel.poll_timers(context);
-        Ok(())
+        Ok(None)
     }
 
     fn follow_log(&mut self, context: &mut Context) {
@@ -96,6 +103,13 @@ impl Learner {
                 context.wake_now();
             }
         }
+    }
+
+    /// Follows the installation of a ring that omits this daemon. Returns whether the transfer can continue.
+    pub fn continue_learning(&mut self, context: &Context) -> bool {
+        let (version, leader) = (context.config.settings.protocol_version, self.channel.peer);
+        let ring = self.ring.as_mut().filter(|ring| can_continue_transfers(version, leader, &ring.config));
+        ring.map(Ring::resume_learning).is_some()
     }
 
     /// Returns the state of a member, if the whole snapshot has arrived.
@@ -152,6 +166,7 @@ impl Learner {
                 let store = &mut self.replicated.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
             }
+            TransferMessage::Config(_) => unreachable!("poll_output returns it"),
             TransferMessage::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);
                 return Ok(self.replicated.as_ref().ok_or(Malformed)?.applied_seq >= seq);

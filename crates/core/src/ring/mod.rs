@@ -171,6 +171,12 @@ impl Ring {
         self.log.trim(seq, if has_followers { FEED_TAIL_BYTES } else { LOG_TAIL_BYTES });
     }
 
+    /// Lets a learner's log take the entries of the epoch that it has just entered.
+    pub fn resume_learning(&mut self) {
+        assert!(self.index.is_none());
+        self.is_learner = true;
+    }
+
     /// Keeps only the committed entries of a learner, which gets the next ones from its feed.
     pub fn end_learning(&mut self) {
         assert!(self.index.is_none());

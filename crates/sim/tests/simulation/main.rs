@@ -62,4 +62,5 @@ mod throttled_daemons;
 mod timeout_changes;
 #[cfg(feature = "next-version")]
 mod upgrades;
+mod zone_restart;
 mod zone_spread;

@@ -19,8 +19,8 @@ const HOSTS_PER_REPLICA: usize = 4;
 const AUTOMATIC_REPLICA_COUNTS: (usize, usize) = (75, 150);
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
-/// A follower's role moves to a failure domain with this many fewer replicas. The failure of one follower causes less.
-const MIN_DOMAIN_IMBALANCE: usize = 3;
+/// A role moves to a failure domain with this many fewer replicas. The failure of one replica causes less.
+pub(super) const MIN_DOMAIN_IMBALANCE: usize = 3;
 
 /// An unresolved name counts as a host of its own, so that a DNS fault on the sequencer demotes no follower.
 fn count_hosts(config: &Config, non_voters: EligibleNonVoters) -> usize {

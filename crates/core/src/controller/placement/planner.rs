@@ -17,7 +17,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::controller::failure_detector::{SlowReplica, SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
-use crate::format::messages::transfer::get_first_transfer_number;
+use crate::format::messages::transfer::{can_continue_transfers, get_first_transfer_number};
 use crate::format::record::{Attachment, ControlRecord, StateChange};
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::{DemotionReason, ReformationReason};
@@ -54,6 +54,8 @@ pub(crate) struct Planner {
     stopping_since: Option<Time>,
     /// Whether the learners become followers instead of members.
     is_adding_followers: bool,
+    /// Since when a complete ring has had a candidate.
+    respread_since: Option<Time>,
     transfer_count: u64,
     snapshot_bytes: usize,
     pub demotions: Demotions,
@@ -117,10 +119,27 @@ fn awaits_absent_host(context: &Context, sequencer: &Sequencer, transfer: &Trans
 }
 
 impl Planner {
-    pub fn begin_epoch(&mut self) {
-        let Self { demotions, scores, mut exchanges, slow_since, .. } = std::mem::take(self);
+    pub fn begin_epoch(&mut self, context: &Context, config: &RingConfig, sequencer: &mut Sequencer) {
+        let Self { demotions, scores, mut exchanges, slow_since, mut transfers, is_adding_followers, .. } =
+            std::mem::take(self);
         exchanges.ring_pairs.clear();
         *self = Self { demotions, scores, exchanges, had_slow_member: slow_since.is_some(), ..Self::default() };
+        let version = sequencer.get_settings().protocol_version;
+        if is_adding_followers && can_continue_transfers(version, context.config.address, config) {
+            transfers.retain(|transfer| !config.members.contains(&transfer.learner));
+            transfers.iter_mut().for_each(|transfer| transfer.begin_epoch(config));
+            (self.transfers, self.is_adding_followers) = (transfers, true);
+        } else {
+            sequencer.end_export();
+        }
+    }
+
+    fn get_ring_transfers(&self) -> &[Transfer] {
+        if self.is_adding_followers { &[] } else { &self.transfers }
+    }
+
+    fn end_transfers(&mut self) {
+        (self.transfers, self.is_adding_followers, self.ready_at) = (Vec::new(), false, None);
     }
 
     /// The log must keep the entries after this one for the learners.
@@ -210,31 +229,32 @@ impl Planner {
         let max_lag = circulation.get_token_timeout(context) / 2;
         self.drop_failed_transfers(context, ring, sequencer, max_lag);
         if self.is_adding_followers {
-            if members.len() == ring.get_member_count() && !self.transfers.is_empty() {
-                self.request_followers(context, leader, circulation);
-                return None;
-            }
-            self.transfers.clear();
-            (self.is_adding_followers, self.ready_at) = (false, None);
+            self.request_followers(context, leader, circulation);
         }
+        let sequencer = &*leader.sequencer;
         // After a failure, a snapshot would compete with the backlog that the stall has left. The replacement of a slow
         // member by a follower needs none, and was already due.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && (!self.had_slow_member || sequencer.replicas.followers.is_empty())
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
-        let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
+        let can_promote = sequencer.has_quorum && !is_recovering && !self.is_exporting_for_ring(sequencer);
         let mut candidates =
             if can_promote { self.select_learners(context, sequencer, &members, faulty) } else { Vec::new() };
         let is_ring_settled = members.len() == ring.get_member_count() && candidates.is_empty();
         if !is_ring_settled || !sequencer.has_quorum || is_recovering {
             self.exchanges.record_failure(context.now, sequencer);
         }
-        self.exchanges.ring_pairs.retain(|&(slot, _)| sequencer.replicas.followers.contains(slot));
-        candidates.extend(self.exchanges.ring_pairs.iter().map(|&(slot, _)| get_peer(sequencer.get_daemon(slot))));
         let is_follower = |peer: &Peer| {
             sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
         };
+        let is_respreading = members.len() == context.config.settings.ring_size && !candidates.is_empty();
+        self.respread_since = is_respreading.then(|| self.respread_since.unwrap_or(context.now));
+        if !candidates.iter().all(is_follower) && self.is_respread_deferred(context, sequencer) {
+            candidates.clear();
+        }
+        self.exchanges.ring_pairs.retain(|&(slot, _)| sequencer.replicas.followers.contains(slot));
+        candidates.extend(self.exchanges.ring_pairs.iter().map(|&(slot, _)| get_peer(sequencer.get_daemon(slot))));
         // A leaf answers during its transfer, and its links are in doubt only after some daemon has failed.
         let results = if candidates.iter().any(is_follower) || self.demotions.has_recent_failure(context.now) {
             self.checks.poll_results(context, &members, &candidates, 2 * circulation.get_token_timeout(context))
@@ -260,6 +280,8 @@ impl Planner {
                 let slots = self.select_new_followers(context, sequencer, has_surplus);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
+            } else if self.is_adding_followers && !learners.is_empty() {
+                self.end_transfers();
             }
             self.begin_transfers(context, ring, leader, learners);
         }
@@ -269,20 +291,24 @@ impl Planner {
         // checkpoint that follows it, by about one rotation.
         let max_wait = context.get_duration(Timeouts::REPLACEMENT_WAIT) + circulation.get_rotation_time();
         let is_waiting = |since| context.now - since < max_wait;
-        let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
+        let is_replacing =
+            is_committing && !self.get_ring_transfers().is_empty() && self.slow_since.is_some_and(is_waiting);
         let is_waiting_for_check =
             is_checking && is_committing && !is_stop_overdue && self.slow_since.is_none_or(is_waiting);
         let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
         // Without any other successor, a distant one is better than the end of the generation.
-        let needed_transfers = self.transfers.iter().filter(|transfer| {
+        let needed_transfers = self.get_ring_transfers().iter().filter(|transfer| {
             members.is_empty()
                 || (self.needs_distant_learner(context, ring, sequencer, transfer)
                     && !awaits_absent_host(context, sequencer, transfer))
         });
         let max_lag = max_lag
             + needed_transfers.map(|transfer| transfer.get_overdue_round_trip(context)).min().unwrap_or_default();
-        let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
+        let mut ready = match self.is_adding_followers {
+            true => Vec::new(),
+            false => self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty()),
+        };
         ready.extend(promoted);
         if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {
             return None;
@@ -298,7 +324,10 @@ impl Planner {
         // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
         restore_members(&mut members, faulty.and_then(add_index), min_member_count);
-        let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
+        let can_replace = is_checking
+            || !self.get_ring_transfers().is_empty()
+            || is_recovering
+            || self.is_exporting_for_ring(sequencer);
         let is_unreplaced = members.is_empty() && (!can_replace || is_stop_overdue);
         // Daemons that are removed as failed join again, and can then replace the other members.
         let can_return = |peer: &Peer| {
@@ -320,11 +349,12 @@ impl Planner {
         // A promotion would make the witness unnecessary.
         let has_no_candidate = !results.failed.is_empty() || (can_promote && candidates.is_empty());
         // The reformation restarts a transfer, so it is worth its cost only if that is long.
-        let has_long_transfer = (self.transfers.iter())
+        let has_long_transfer = (self.get_ring_transfers().iter())
             .any(|transfer| context.now - transfer.started_at > context.get_duration(Timeouts::PROMOTION_DELAY));
         let is_witness_removed = ring.config.witness.is_none_or(|peer| sequencer.find_slot(peer.incarnation).is_none());
         let has_new_witness = witness != ring.config.witness
-            && ((has_no_candidate && self.transfers.is_empty()) || (has_long_transfer && is_witness_removed));
+            && ((has_no_candidate && self.get_ring_transfers().is_empty())
+                || (has_long_transfer && is_witness_removed));
         let is_outdated =
             has_new_witness || needs_reordering(&context.config.settings, sequencer, &ring.config.members);
         // A leader that receives nothing takes the others for lossy, and its ballot would preempt their reformation.
@@ -343,11 +373,28 @@ impl Planner {
         remove_surplus_members(sequencer, &mut members, context.config.settings.ring_size);
         // The fault for which a learner was prepared has ended.
         if members == ring.config.members && !is_outdated {
-            (self.transfers, self.ready_at) = (Vec::new(), None);
+            if !self.is_adding_followers {
+                self.end_transfers();
+            }
             return None;
         }
         order_members(&context.config.settings, sequencer, &mut members);
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
+    }
+
+    fn is_exporting_for_ring(&self, sequencer: &Sequencer) -> bool {
+        sequencer.is_exporting() && !self.is_adding_followers
+    }
+
+    /// Whether the leaves that would improve a complete ring wait for new followers. Those come from the failure domains
+    /// with the fewest replicas, so they can then join the ring without a further snapshot.
+    fn is_respread_deferred(&self, context: &Context, sequencer: &Sequencer) -> bool {
+        let max_delay = context.get_duration(Timeouts::MAX_RESPREAD_DELAY);
+        let has_vacancy =
+            || !select_followers(context, sequencer, (&self.scores, &self.demotions), |_| false).is_empty();
+        self.respread_since.is_some_and(|since| context.now - since < max_delay)
+            && (self.is_adding_followers
+                || (self.transfers.is_empty() && sequencer.has_client_groups() && has_vacancy()))
     }
 
     /// Returns the leaves that fill the vacancies among the followers, or else those that replace worse followers.
@@ -431,6 +478,9 @@ impl Planner {
 
     /// The transfers end once this member has applied the record.
     fn request_followers(&mut self, context: &Context, leader: &mut LeaderState, circulation: &Circulation) {
+        if self.transfers.is_empty() {
+            return self.end_transfers();
+        }
         let sequencer = &*leader.sequencer;
         let ready = self.take_ready_learners(context, circulation.get_token_timeout(context) / 2, false);
         let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
@@ -630,9 +680,8 @@ impl Planner {
     ) -> Vec<Peer> {
         let ring_size = context.config.settings.ring_size;
         let min_count = get_min_member_count(&context.config.settings, ring_size, true) - usize::from(faulty.is_some());
-        let mut chosen: Vec<_> =
-            members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
-        let member_count = chosen.len() - self.transfers.len();
+        let learners = self.get_ring_transfers().iter().map(|transfer| transfer.learner);
+        let (mut chosen, member_count) = (Vec::from_iter(members.iter().copied().chain(learners)), members.len());
         let max_count = (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1);
         let targets = self.list_respread_targets(context, sequencer, &chosen);
         // One reformation then promotes them all.
@@ -658,7 +707,8 @@ impl Planner {
         let distant_slots = self.distant_learners.iter().filter_map(|&incarnation| sequencer.find_slot(incarnation));
         let distant_domains = Vec::from_iter(distant_slots.map(|slot| sequencer.get_label(slot)));
         let is_uneven = sequencer.replicas.spread.get_state() == SpreadState::Uneven;
-        while chosen.len() <= ring_size && chosen.len() < max_count {
+        // One reformation replaces at most a minority.
+        while chosen.len() < max_count.min(ring_size.saturating_add(((ring_size - 1) / 2).max(1))) {
             // A backoff never keeps the ring below its minimum.
             if chosen.len() >= min_count {
                 candidates.retain(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon));
@@ -677,7 +727,7 @@ impl Planner {
                 // A distant learner is accepted once every alternative has been tried, so those come first.
                 let distance_rank = (
                     is_uneven
-                        && chosen.len() == ring_size
+                        && chosen.len() >= ring_size
                         && !vacancies.can_reduce_dominant_domain(sequencer, slot, ring_size),
                     self.distant_learners.contains(&daemon.identity.incarnation),
                     distant_domains.contains(&daemon.identity.failure_domain.as_str()),
@@ -699,7 +749,13 @@ impl Planner {
             let (slot, daemon) = candidates.remove(index);
             // Two overlapping transfers to distant learners would otherwise keep a vacancy from the nearer candidates.
             let is_vacancy_open = member_count < ring_size && !self.distant_learners.is_empty();
-            if chosen.len() == ring_size && (is_vacancy_open || !vacancies.improves_complete_ring(sequencer, slot)) {
+            // Each further replacement would take a snapshot from the leader.
+            let is_extra_snapshot = chosen.len() > ring_size && daemon.feed.is_none();
+            if chosen.len() >= ring_size
+                && (is_vacancy_open
+                    || is_extra_snapshot
+                    || !vacancies.improves_complete_ring(sequencer, slot, ring_size))
+            {
                 break;
             }
             chosen.push(get_peer(daemon));
@@ -707,7 +763,12 @@ impl Planner {
                 break;
             }
             vacancies.add_member(sequencer, slot);
+            if chosen.len() > ring_size {
+                let mut next_members = chosen.clone();
+                remove_surplus_members(sequencer, &mut next_members, ring_size);
+                vacancies = Vacancies::new(sequencer, &next_members, ring_size);
+            }
         }
-        chosen.split_off(member_count + self.transfers.len())
+        chosen.split_off(member_count + self.get_ring_transfers().len())
     }
 }

@@ -1,6 +1,7 @@
 //! The constraint that the failure domains put on the leader's choice of ring members. The planner chooses among the
 //! candidates that satisfy it equally well.
 
+use super::follower_selection::MIN_DOMAIN_IMBALANCE;
 use crate::Settings;
 use crate::base::address_spread::{TargetRanks, compute_margin, interleave_parts};
 use crate::base::daemon_set::Slot;
@@ -54,8 +55,17 @@ impl<'a> Vacancies<'a> {
     }
 
     /// Whether the daemon in `slot` should replace a member whose label fits worse.
-    pub fn improves_complete_ring(&self, sequencer: &Sequencer, slot: Slot) -> bool {
-        matches!(self, Self::Labels(counts) if counts.improves_ring(sequencer.get_label(slot), 1))
+    ///
+    /// The replacement of one member can leave its domain with two fewer than another. While the ring survives each domain,
+    /// the return of a daemon that has failed as a replica therefore causes no further reformation for that.
+    pub fn improves_complete_ring(&self, sequencer: &Sequencer, slot: Slot, ring_size: usize) -> bool {
+        let Self::Labels(counts) = self else { return false };
+        let (label, daemon) = (sequencer.get_label(slot), sequencer.get_daemon(slot));
+        let min_count = match daemon.replica_end_position {
+            Some(_) => (counts.get_count(label) + MIN_DOMAIN_IMBALANCE).min(ring_size.div_ceil(2)),
+            None => 1,
+        };
+        counts.improves_ring(label, min_count)
     }
 
     /// Whether the daemon in `slot` can replace a member of a domain that has half of the ring. In address order, any can.

@@ -16,7 +16,7 @@ use crate::base::daemon_set::Slot;
 use crate::format::checked_frame::write_message;
 use crate::format::datagram::Kind;
 use crate::format::messages::transfer::{MAX_STEP_BYTES, TransferMessage};
-use crate::format::ring_config::Peer;
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::timeouts::Timeouts;
 use crate::ring::Ring;
 use crate::transport::channel::Channel;
@@ -120,6 +120,13 @@ impl Transfer {
         self.consumed_seq = Some(snapshot.applied_seq);
     }
 
+    /// Tells the learner of the next ring. A snapshot that has yet to be taken states that itself.
+    pub fn begin_epoch(&mut self, config: &RingConfig) {
+        if self.consumed_seq.is_some() {
+            self.parts.push_back(TransferMessage::Config(config.clone()));
+        }
+    }
+
     /// The size of the groups that the learner has yet to load.
     fn count_unloaded_bytes(&self) -> usize {
         let unwritten =
@@ -168,6 +175,12 @@ impl Transfer {
         if has_link_capacity && self.item_positions.is_some() {
             self.write_snapshot(leader);
             self.snapshot_offsets.end = self.channel.sender.get_end_offset();
+        }
+        while self.item_positions.is_none()
+            && !self.parts.is_empty()
+            && let Some(output) = self.channel.sender.reserve_frame()
+        {
+            self.parts.pop_front().inspect(|part| write_message(output, part));
         }
         let has_unsent_data = self.channel.sender.sent_offset < self.channel.sender.get_end_offset();
         self.poll_checkpoint(context, ring);

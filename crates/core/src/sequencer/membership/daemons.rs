@@ -44,7 +44,7 @@ pub(crate) struct Daemon {
     /// The first position of its present or last term as a replica.
     pub replica_position: u64,
     /// The position at which its last term ended.
-    pub(in crate::sequencer) replica_end_position: Option<u64>,
+    pub replica_end_position: Option<u64>,
     /// Present for a follower.
     pub feed: Option<Feed>,
     /// The feeders that it had at its last suspensions, the latest first. The link to such a feeder may be broken.
