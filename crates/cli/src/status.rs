@@ -214,6 +214,7 @@ fn describe_event(event: &Event) -> String {
         Event::HistoryAbandonment { message_count, .. } => {
             format!("no daemon has copied {message_count} messages of this daemon's history")
         }
+        Event::BacklogLoss { daemon } => format!("the stop of {daemon} has discarded the unread events of a client"),
         Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

@@ -28,6 +28,7 @@ struct StopFailures {
     daemon_names: BTreeSet<String>,
     /// A daemon reports the replays that it abandons by one member that it removes as a slow reader.
     client_names: Vec<String>,
+    backlog_loss_names: Vec<String>,
 }
 
 pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
@@ -52,6 +53,7 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     if has_outcome {
         let outcome = wait_for_outcome(&daemon).context("the outcome of the stop is unknown")?;
         failures.daemon_names.extend(outcome.failed_names);
+        failures.backlog_loss_names = outcome.backlog_loss_names;
         ensure!(outcome.has_generation_ended, "the outcome of the stop is unknown: this daemon has lost the cluster");
     }
     let is_stopping = |state| matches!(state, State::Stopping | State::Stopped);
@@ -70,6 +72,10 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
         (
             "these clients got slow_reader before their last events, and the logs of their daemons name any others",
             failures.client_names,
+        ),
+        (
+            "clients of these daemons got slow_reader before their last events, and the daemons' logs name them",
+            failures.backlog_loss_names,
         ),
     ];
     let problems = problems.iter().filter(|(_, names)| !names.is_empty());

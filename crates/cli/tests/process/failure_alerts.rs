@@ -11,7 +11,7 @@ use ordercast_daemon::admin::{Direction, PeerFilter, Query, Role, ShaperRule};
 
 use crate::alerts::{connect_member, pause_daemon};
 use crate::snapshots::restore_snapshot;
-use crate::support::{Process, Prometheus, TIMEOUT, TestCluster, build_command, wait_for_value, wait_until};
+use crate::support::{Process, Prometheus, TIMEOUT, TestCluster, build_command, select_daemons, wait_until};
 
 /// Each daemon keeps its metrics port through a restart. No other test binds that IP address.
 fn start_cluster(daemon_count: usize, settings: &[&str]) -> Option<(TestCluster, Prometheus)> {
@@ -25,14 +25,6 @@ fn start_cluster(daemon_count: usize, settings: &[&str]) -> Option<(TestCluster,
     let prometheus = Prometheus::start(&cluster);
     prometheus.wait_for_healthy_cluster(daemon_count);
     Some((cluster, prometheus))
-}
-
-fn select_daemons(cluster: &TestCluster, role: Role, count: usize, excluded_indices: &[usize]) -> Vec<usize> {
-    wait_for_value(&format!("{count} daemons with the role {role:?}"), || {
-        let mut indices = cluster.get_local_indices();
-        indices.retain(|index| !excluded_indices.contains(index) && cluster.query_metrics(*index).role == role);
-        indices.get(..count).map(<[_]>::to_vec)
-    })
 }
 
 fn format_instance(cluster: &TestCluster, index: usize) -> String {

@@ -32,5 +32,6 @@ mod stop_failures;
 mod stops;
 mod support;
 mod system_limits;
+mod unreachable_daemons;
 #[cfg(feature = "next-version")]
 mod upgrades;

@@ -8,9 +8,10 @@ use std::thread;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
+use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Start, Target, Transport};
+use ordercast_daemon::admin::State;
 
-use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command, run_command};
+use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command, receive_until_end, run_command};
 
 const BACKLOG_COUNT: usize = 250;
 
@@ -76,18 +77,25 @@ fn cluster_stop_names_a_non_voter_that_has_failed_before_it() {
     outcome.expect_success();
 }
 
-/// Starts the command on daemon-1, and returns once a daemon waits for its client, whose backlog fits no file.
-fn start_stop_with_backlog(reader_index: usize) -> (TestCluster, Connection, Process) {
-    let cluster = TestCluster::start(3, &["removal_timeout_ms=5000", "limits.receive_budget_bytes=25165824"]);
+/// Also returns a subscriber whose backlog fits no file, and the sender, which is a client of daemon-1.
+fn start_with_backlog(reader_index: usize, settings: &[&str]) -> (TestCluster, Connection, Connection) {
+    let common_settings = ["removal_timeout_ms=5000", "limits.receive_budget_bytes=25165824"];
+    let cluster = TestCluster::start(3, &[&common_settings, settings].concat());
     let options = ConnectOptions::new().transport(Transport::Socket).receive_limit_bytes(32 << 20);
     let mut reader = options.connect(cluster.get_socket_path(reader_index)).unwrap();
-    reader.join("g").unwrap();
+    reader.subscribe(Start::Now, &[Target::Group("g".into())]).unwrap();
     reader.flush(Some(TIMEOUT)).unwrap();
     let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
     for _ in 0..BACKLOG_COUNT {
         sender.send_blocking(Service::Safe, &["g"], &[0; 64 << 10], Some(TIMEOUT)).unwrap();
     }
     sender.flush(Some(TIMEOUT)).unwrap();
+    (cluster, reader, sender)
+}
+
+/// Starts the command on daemon-1, and returns once a daemon waits for its client's backlog.
+fn start_stop_with_backlog(reader_index: usize) -> (TestCluster, Connection, Process) {
+    let (cluster, reader, mut sender) = start_with_backlog(reader_index, &[]);
     let command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
     assert!(matches!(sender.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
     // The daemon answers this only after it has written the other notices, which include the command's.
@@ -116,6 +124,49 @@ fn cluster_stop_fails_if_a_daemon_crashes_with_a_backlog() {
         let outcome = command.wait_for_exit();
         let is_named = outcome.stderr.contains("may be lost: daemon-3");
         outcome.expect_failure(if is_named { &[] } else { &["is unknown"] });
+    }
+}
+
+/// Bug 4044. The earlier signal shortens that daemon's wait for its client from 60 s to a quarter of `history_ms`.
+#[test]
+fn cluster_stop_fails_if_a_stalled_client_loses_its_backlog() {
+    let (mut cluster, mut reader, _sender) = start_with_backlog(2, &["limits.history_ms=40000"]);
+    cluster.send_signal(2, Signal::SIGTERM).unwrap();
+    cluster.wait_for_status(2, "the stop", |report| report.status.state == State::Stopping);
+    let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
+    outcome.expect_failure(&["got slow_reader", "logs name them: daemon-3"]);
+    assert!(!outcome.stderr.contains("removed as failed"), "{}", outcome.stderr);
+    let (_, error) = receive_until_end(&mut reader);
+    assert!(matches!(error, Error::Disconnected(NoticeReason::SlowReader)), "{error:?}");
+}
+
+/// The paused daemon delays the barrier, so no client has a notice at the crash.
+#[test]
+fn cluster_stop_fails_if_a_daemon_crashes_before_the_notices() {
+    for crashed_index in [0, 2] {
+        let mut cluster = TestCluster::start(7, &["removal_timeout_ms=5000"]);
+        let mut readers = [1, crashed_index].map(|index| Connection::connect(cluster.get_socket_path(index)).unwrap());
+        for reader in &mut readers {
+            reader.join("g").unwrap();
+            reader.flush(Some(TIMEOUT)).unwrap();
+        }
+        readers[1].send_blocking(Service::Safe, &["g"], b"flushed", Some(TIMEOUT)).unwrap();
+        readers[1].flush(Some(TIMEOUT)).unwrap();
+        cluster.pause_daemons(&[6]).unwrap();
+        let mut command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
+        for index in [1, crashed_index] {
+            cluster.wait_for_status(index, "the stop", |report| report.status.state == State::Stopping);
+        }
+        cluster.send_signal(crashed_index, Signal::SIGKILL).unwrap();
+        cluster.send_signal(6, Signal::SIGCONT).unwrap();
+        let expected_text = if crashed_index == 0 { "may not have stopped" } else { "may be lost: daemon-3" };
+        command.wait_for_exit().expect_failure(&[expected_text]);
+        let [survivor_end, crashed_end] = readers.each_mut().map(receive_until_end);
+        assert!(matches!(survivor_end, (1, Error::Disconnected(NoticeReason::DaemonStopped))), "{survivor_end:?}");
+        assert!(!matches!(crashed_end.1, Error::Disconnected(_)), "{crashed_end:?}");
+        for index in (0..7).filter(|&index| index != crashed_index) {
+            assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success());
+        }
     }
 }
 

@@ -139,6 +139,11 @@ pub trait Output {
         false
     }
 
+    /// Counts the connections whose events the caller has discarded so far, before or after [`Output::end_client`].
+    fn count_slow_readers(&self) -> u64 {
+        0
+    }
+
     /// Whether `client` takes a [`TAIL_MARKER`](ordercast_wire::session::TAIL_MARKER), and safe messages after it.
     fn accepts_tail(&self, _client: ClientKey) -> bool {
         false

@@ -193,7 +193,11 @@ pub(crate) enum StopPhase {
     Closing,
     /// It leaves the ring, and is then removed.
     Closed,
+    /// Only in a report, from [`LOSS_REPORT_VERSION`]: it is closed, and its stop has discarded events of a client.
+    ClosedWithLoss,
 }
+
+pub(crate) const LOSS_REPORT_VERSION: u8 = 9;
 
 /// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -427,4 +427,9 @@ pub enum Event {
         last_position: u64,
         message_count: u64,
     },
+    /// A client of `daemon` has got `slow_reader` during a stop of the cluster. At protocol version 8, only that daemon
+    /// reports it, in any stop.
+    BacklogLoss {
+        daemon: String,
+    },
 }

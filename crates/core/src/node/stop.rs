@@ -14,7 +14,8 @@ use crate::clients::submission::ClientTable;
 use crate::clients::subscribers::FinalReplays;
 use crate::format::config::GenerationRecord;
 use crate::format::datagram::Control;
-use crate::format::record::{StopPhase, StopReport};
+use crate::format::record::{LOSS_REPORT_VERSION, StopPhase, StopReport};
+use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::node::lifecycle::{Lifecycle, NodeState};
 use crate::node::participant::Participant;
@@ -34,6 +35,8 @@ pub(crate) struct Stop {
     pub has_queued_requests: bool,
     /// `ClientTable::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
+    /// [`Output::count_slow_readers`](crate::Output::count_slow_readers) in its first poll.
+    initial_slow_reader_count: Option<u64>,
     final_replays: FinalReplays,
     has_generation_ended: bool,
     report_at: Time,
@@ -47,6 +50,7 @@ impl Stop {
             phase: StopPhase::Draining,
             has_queued_requests: false,
             initial_discarded_count: clients.discarded_request_count,
+            initial_slow_reader_count: None,
             final_replays: FinalReplays::default(),
             has_generation_ended: false,
             report_at: Time(0),
@@ -65,6 +69,7 @@ impl Stop {
 
     fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
+        self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
         self.phase = match phase {
             StopPhase::Draining if !self.is_drained(clients) => return,
             StopPhase::Draining
@@ -77,7 +82,7 @@ impl Stop {
                 StopPhase::Drained
             }
             StopPhase::Drained if participant.delivery.stop_phase == StopPhase::Closing => StopPhase::Closing,
-            StopPhase::Closing if self.check_closure(context, participant) => StopPhase::Closed,
+            StopPhase::Closing if self.check_closure(context, participant) => self.select_last_phase(context),
             _ => return,
         };
         self.report_at = context.now;
@@ -93,6 +98,18 @@ impl Stop {
         self.handover.is_none_or(|(_, since)| context.now - since >= context.get_absence_limit())
             && !context.output.has_client_backlog()
             && participant.has_handed_over_history()
+    }
+
+    /// Before [`LOSS_REPORT_VERSION`], only this daemon reports that its stop has discarded events.
+    fn select_last_phase(&self, context: &mut Context) -> StopPhase {
+        let has_loss = self.final_replays.has_unreported_abandonment
+            || self.initial_slow_reader_count < Some(context.output.count_slow_readers());
+        if has_loss && context.config.settings.protocol_version >= LOSS_REPORT_VERSION {
+            return StopPhase::ClosedWithLoss;
+        } else if has_loss {
+            context.output.report_event(Event::BacklogLoss { daemon: context.config.name.clone() });
+        }
+        StopPhase::Closed
     }
 
     fn send_report(&mut self, context: &mut Context, participant: &mut Participant) {

@@ -114,6 +114,9 @@ pub struct StopOutcome {
     pub has_generation_ended: bool,
     /// The daemons that were removed as failed since the first [`Query::StopOutcome`].
     pub failed_names: Vec<String>,
+    /// The daemons with an [`Event::BacklogLoss`].
+    #[serde(default)]
+    pub backlog_loss_names: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -41,6 +41,11 @@ impl ClientServer {
         }
     }
 
+    /// Implements `Output::count_slow_readers`.
+    pub fn count_slow_readers(&self) -> u64 {
+        self.counters.slow_reader_count
+    }
+
     pub fn get_sent_count(&self) -> u64 {
         self.counters.sent_count
     }

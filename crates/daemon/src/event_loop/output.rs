@@ -125,6 +125,10 @@ impl Output for NodeOutput<'_> {
         !self.clients.is_drained()
     }
 
+    fn count_slow_readers(&self) -> u64 {
+        self.clients.count_slow_readers()
+    }
+
     fn accepts_tail(&self, client: ClientKey) -> bool {
         self.clients.accepts_tail(client)
     }

@@ -17,7 +17,8 @@ impl EventLoop {
         self.history.failed_names.get_or_insert_default();
         let failed_names = self.history.failed_names.take_if(|_| self.node.get_state() == State::Stopped)?;
         let has_generation_ended = self.node.has_stop_ended_generation();
-        Some(StopOutcome { has_generation_ended, failed_names: Vec::from_iter(failed_names) })
+        let backlog_loss_names = Vec::from_iter(std::mem::take(&mut self.history.backlog_loss_names));
+        Some(StopOutcome { has_generation_ended, failed_names: Vec::from_iter(failed_names), backlog_loss_names })
     }
 
     /// Returns whether the exit still waits for that query. The maintenance wakes the loop.

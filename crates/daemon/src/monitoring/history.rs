@@ -32,6 +32,8 @@ pub struct History {
     pub removed_names: BTreeSet<String>,
     /// The daemons that were removed as failed, while a client awaits the outcome of a stop.
     pub failed_names: Option<BTreeSet<String>>,
+    /// The daemons with an [`Event::BacklogLoss`] in that time.
+    pub backlog_loss_names: BTreeSet<String>,
     recent_events: VecDeque<(Time, Event)>,
 }
 
@@ -45,6 +47,11 @@ impl History {
             if let Some(names) = self.failed_names.as_mut().filter(|_| *reason != RemovalReason::GracefulStop) {
                 names.insert(daemon.clone());
             }
+        }
+        if let Event::BacklogLoss { daemon } = &event
+            && self.failed_names.is_some()
+        {
+            self.backlog_loss_names.insert(daemon.clone());
         }
         // One change of `hosts` can demote dozens of followers, which must not displace the events of faults.
         if matches!(event, Event::Demotion { reason: DemotionReason::Retired | DemotionReason::Surplus, .. }) {
@@ -161,6 +168,7 @@ fn log_event(event: &Event) {
         Event::HistoryAbandonment { first_position, last_position, message_count } => {
             warn!(first_position, last_position, message_count, "no other daemon has copied a part of the history");
         }
+        Event::BacklogLoss { daemon } => warn!(daemon, "a stop has discarded the unread events of a client"),
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");
         }

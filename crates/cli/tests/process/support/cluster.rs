@@ -8,7 +8,7 @@ use std::process::Command;
 use nix::sys::signal::Signal;
 use ordercast_bench::{ClusterOptions, LocalCluster};
 use ordercast_daemon::ConfigFile;
-use ordercast_daemon::admin::{Metrics, StatusReport};
+use ordercast_daemon::admin::{Metrics, Role, StatusReport};
 use tempfile::TempDir;
 
 use super::{EXECUTABLE, Load, Process, TIMEOUT, build_command, run_command, wait_for_value, wait_until};
@@ -104,6 +104,14 @@ impl TestCluster {
     pub fn query_metrics(&self, index: usize) -> Metrics {
         wait_for_value("the metrics", || self.cluster.query_metrics(index).ok())
     }
+}
+
+pub fn select_daemons(cluster: &TestCluster, role: Role, count: usize, excluded_indices: &[usize]) -> Vec<usize> {
+    wait_for_value(&format!("{count} daemons with the role {role:?}"), || {
+        let mut indices = cluster.get_local_indices();
+        indices.retain(|index| !excluded_indices.contains(index) && cluster.query_metrics(*index).role == role);
+        indices.get(..count).map(<[_]>::to_vec)
+    })
 }
 
 impl Deref for TestCluster {

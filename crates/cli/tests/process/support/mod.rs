@@ -11,7 +11,9 @@ use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub use cluster::TestCluster;
+use ordercast::{Connection, Error, Event};
+
+pub use cluster::{TestCluster, select_daemons};
 pub use load::Load;
 pub use process::{EXECUTABLE, Outcome, Process, build_command, run_command};
 pub use prometheus::{Prometheus, RULES};
@@ -36,6 +38,17 @@ pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Optio
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     wait_for_value(description, || condition().then_some(()));
+}
+
+/// Returns the number of the remaining messages, and the error that follows them.
+pub fn receive_until_end(connection: &mut Connection) -> (usize, Error) {
+    let mut message_count = 0;
+    loop {
+        match connection.receive(Some(TIMEOUT)) {
+            Ok(event) => message_count += usize::from(matches!(event, Event::Message(_))),
+            Err(error) => return (message_count, error),
+        }
+    }
 }
 
 /// Returns the status code and the body.

@@ -30,6 +30,8 @@ pub(crate) struct FinalReplays {
     timer: Option<DrainTimer>,
     /// The connection whose disconnect reports that this daemon abandons its replays.
     reported_id: Option<u64>,
+    /// Whether the drains have timed out before any stop of the cluster.
+    pub has_unreported_abandonment: bool,
 }
 
 impl FinalReplays {
@@ -54,7 +56,8 @@ impl FinalReplays {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.wake_now();
         }
-        has_timed_out && !is_cluster_stop
+        self.has_unreported_abandonment = has_timed_out && !is_cluster_stop;
+        self.has_unreported_abandonment
     }
 }
 

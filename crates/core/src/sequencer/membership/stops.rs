@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::item::ClusterItem;
 use crate::format::record::{StateChange, StopPhase, StopReport, StopStep};
-use crate::format::status::RemovalReason;
+use crate::format::status::{Event, RemovalReason};
 use crate::sequencer::Sequencer;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -121,7 +121,8 @@ impl Sequencer {
 
     /// Whether `report` would have an effect.
     pub fn is_new_stop_report(&self, report: StopReport) -> bool {
-        self.find_slot(report.incarnation).is_some_and(|slot| report.phase > self.stops.get_phase(slot))
+        let phase = report.phase.min(StopPhase::Closed);
+        self.find_slot(report.incarnation).is_some_and(|slot| phase > self.stops.get_phase(slot))
     }
 
     /// Whether the daemons that the barrier waits for are drained. While the running daemons are a quorum, a suspended
@@ -171,7 +172,11 @@ impl Sequencer {
 
     pub(in crate::sequencer) fn record_stop_report(&mut self, report: StopReport) {
         let Some(slot) = self.find_slot(report.incarnation).filter(|_| self.is_new_stop_report(report)) else { return };
-        let was_running = self.stops.phases.insert(slot, report.phase).is_none();
+        let was_running = self.stops.phases.insert(slot, report.phase.min(StopPhase::Closed)).is_none();
+        if report.phase == StopPhase::ClosedWithLoss && self.stops.is_cluster_stopping {
+            let daemon = self.get_daemon(slot).identity.name.clone();
+            self.emit_cluster_item(ClusterItem::Event(Event::BacklogLoss { daemon }), None);
+        }
         if was_running && self.replicas.all.contains(slot) {
             self.update_holder_order();
         }
