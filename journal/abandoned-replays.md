@@ -17,8 +17,8 @@ The rule is the same for the stop of one daemon, because a daemon cannot know wh
 
 The daemon is drained only after that disconnect has a position. The join ignores the limits on memberships, because a refusal would hide the report. One connection for each daemon keeps the views few.
 
-**The wait.** A report must be final, so the daemon has to end that replay itself. Doing so at once would also end the replays that the barrier's 0.3 s used to let finish. A stop of the cluster therefore first waits up to `removal_timeout` for the replays, at their readers' pace. That changes nothing in the hand-over to live events.
+**The wait.** A report must be final, so the daemon has to end that replay itself. It does that only once its [drain](replay-drain.md) has timed out.
 
-**Cost.** A paused reader delays `stop --cluster` by `removal_timeout`. A resuming library counts the notice like an overflow, so it repeats its joins in a smaller window.
+**Cost.** A resuming library counts the notice like an overflow, so it repeats its joins in a smaller window.
 
-**Not covered.** A daemon that had got SIGTERM before the command gives the right notice, but does not wait or report. Neither does a daemon of an earlier build.
+**Not covered.** A daemon that has abandoned a replay before the command reports that [with its last phase](bug-4044-cluster-stop-ignores-late-failure.md). A daemon of an earlier build reports nothing.

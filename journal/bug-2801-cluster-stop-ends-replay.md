@@ -6,9 +6,9 @@
 
 **Cause.** The barrier ended every connection alike. It deleted a replay together with the live events that waited behind it, and a daemon counted as drained once its requests were confirmed.
 
-**Fix, in part.** A stream that ends during a replay gets `slow_reader`. A stop of the cluster waits up to `removal_timeout` for its replays, and the command fails if one remains. [Abandoned replays](abandoned-replays.md) has the alternatives.
-The checker now rejects any other notice during a replay, and requires a stop or an outage as the cause of this one.
+**Fix.** A stopping daemon [drains](replay-drain.md) its replays before the barrier, so even a paused reader gets every message. If they exceed its memory or its time limit, the client gets `slow_reader` and the command [fails](abandoned-replays.md).
+The checker rejects any other notice during a replay, and requires a stop or an outage as the cause of this one.
 
-**Open.** A reader that needs longer, and any reader at SIGTERM to all daemons, still lacks messages. The daemon would have to read the rest of the replay into the backlog file.
+**First attempt.** The command only waited `removal_timeout` for the readers, and signals did not wait. That gave the right notice, but not the messages.
 
-**Tests.** `cluster_stop_waits_for_a_replay`, `cluster_stop_reports_abandoned_replays` and `resuming_client_continues_a_replay_that_a_restart_has_abandoned` fail without the fix. `cluster_stop_completes_the_replays_of_paused_readers` is the expected failure.
+**Tests.** `cluster_stop_completes_the_replays_of_paused_readers` at both protocol versions, `signals_to_all_daemons_complete_the_replays_of_paused_readers` and `stop_of_the_cluster_completes_every_replay` require every message. `cluster_stop_reports_abandoned_replays` has a receive budget that is too small.

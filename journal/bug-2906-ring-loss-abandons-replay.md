@@ -4,10 +4,8 @@
 
 **Symptom.** A slow resuming client got 2,105 of 3,000 flushed safe messages and then `no_quorum`, although surviving members stored all of them.
 
-**Cause.** A daemon that leaves its generation drops that history and every replay.
+**Cause.** A daemon that left its generation dropped that history and every replay.
 
-**Fix, in part.** The notice is now `slow_reader`, as for [2801](bug-2801-cluster-stop-ends-replay.md), so the client knows that it lacks events.
+**Fix.** The survivors keep serving that history, and each [drains](replay-drain.md) its replays. The client then gets its tail and `no_quorum`, or `slow_reader` if the drain fails.
 
-**Open.** The messages are still missing. The daemons would have to keep the lost generation's history until its replays have ended.
-
-**Tests.** `ring_loss_reports_an_abandoned_replay` fails without the fix. `ring_loss_completes_the_replay_of_a_paused_reader` is the expected failure.
+**Tests.** `ring_loss_completes_the_replays_of_paused_readers`, `loss_of_the_ring_completes_every_replay` and `tails::drains` require every message. `ring_loss_reports_an_abandoned_replay` has a receive budget that is too small.

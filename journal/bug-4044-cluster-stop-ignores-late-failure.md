@@ -13,6 +13,8 @@ The command's daemon records the failures, and answers the query `stop_outcome` 
 
 **Cost.** A stalled client without a backlog file now delays the exit of all daemons in `stop --cluster`, and not only of its own, by up to 60 s. So no restarted host meets a daemon of the previous cluster.
 
-**Open.** If that client has not read its backlog after 60 s, it gets `slow_reader` and its daemon logs that, but the command exits with 0.
+**A stalled client.** If that client has not read its backlog after 60 s, it gets `slow_reader`, and the command still exited with 0. The views had ended, so the report of an [abandoned replay](abandoned-replays.md) was not possible.
+A daemon whose stop has discarded any client's events now reports the phase `ClosedWithLoss`. The sequencer stores `Closed`, and emits an event, which precedes the end of the generation in the command's daemon. That needs protocol version 9. At version 8, the command only learns of its own daemon's clients.
+Exiting without the last report would work there too, but the others would wait for `removal_timeout`, and could lose their ring.
 
-**Tests.** `cluster_stop_waits_for_the_backlog_of_another_daemon` and `cluster_stop_fails_if_a_daemon_crashes_with_a_backlog` fail without the fix.
+**Tests.** `cluster_stop_waits_for_the_backlog_of_another_daemon`, `cluster_stop_fails_if_a_daemon_crashes_with_a_backlog` and `cluster_stop_fails_if_a_stalled_client_loses_its_backlog` fail without the fix.

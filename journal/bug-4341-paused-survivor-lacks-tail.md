@@ -20,4 +20,4 @@
 
 **Limit.** The daemon asks two rounds of 16 peers and their referrals. If none of those has the log, or the replies take over 0.4 s, its clients get only the notice.
 
-**Tests.** `tails::pauses` has one for each case. Each case fails without its fix.
+**Tests.** `tails::pauses` has one for each case. Each case fails without its fix. `paused_survivor_delivers_the_same_tail` is the original script, with real daemons.

@@ -20,7 +20,7 @@ The daemon states this by listing itself among the `sources` of its inventory. T
 
 **Cost.** Behind such a partition, a replay waits until the backfill completes or ends, for up to twice `removal_timeout`. Beside a holder group without history, a verdict takes 1 s, and waits for silent daemons.
 
-**Tests.** `history::verdicts::pending_backfill_prevents_a_verdict`, at both protocol versions, and `replay_waits_for_holders_beside_a_member_without_history`.
+**Tests.** `history::verdicts::pending_backfill_prevents_a_verdict`, at both protocol versions, and `replay_waits_for_holders_beside_a_member_without_history`. The process tests in `unreachable_daemons` are the original scripts.
 
 **Open rest of 4361,** by reading, without a test. A daemon whose history is enabled but much shorter than the others' still shortens the wait. So does the position that a daemon without a history passes on at its exit.
 A longer partition than in 4360 causes [a real loss](bug-4363-backfill-lacks-positions.md).

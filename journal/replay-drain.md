@@ -1,0 +1,40 @@
+# A replay drains into the client's backlog
+
+**Problem.** The history ends with its generation. A client that still replayed at a stop of all daemons ([2801](bug-2801-cluster-stop-ends-replay.md)), or at the loss of the ring ([2906](bug-2906-ring-loss-abandons-replay.md)), lacked the rest. A live client that was equally far behind got everything, in a backlog file.
+
+**Decision.** A *drain* makes the first client into the second. The node names a connection whose stream is about to end. The daemon then stops applying the rule for slow readers to it, and reports its queue as empty. The replay sees a reader without a limit, and ends in the ordinary way. Nothing in the hand-over to live events knows of a drain.
+
+The plan was on paper, and differed in four points.
+
+| Plan | Built | Why |
+| --- | --- | --- |
+| Drain into the replay's output queue, and release that at the barrier | Drain into the daemon's queue | One iteration would copy up to 256 MiB, on a daemon that can be a ring member. The replay would also need a second way to pace and a second way to end |
+| Also drain while the daemon has no quorum | Drain once it has left the generation | The quorum can return, and an exemption from the receive limit would then need an end. The survivors serve the old history anyway |
+| A stop's report states a drain, and the barrier waits only without a running quorum | Every stop drains before it reports `Drained` | It needs no new encoding, so it works at protocol version 8. A daemon cannot know whether the others get their signals 3 s later |
+| A stop releases nothing, so that a waiting `send` does not read ahead | It delivers as before | Such a `send` already read a paced replay ahead. With deliveries, a reading client completes a replay that exceeds the memory |
+
+**Memory.** A drain is unpaced up to 7/16 of `receive_budget_bytes`, because the backlog file is a second copy within that budget. Above that, it continues at the reader's pace.
+
+**Time limits.** A drain that gets no page for a time is abandoned, with [`slow_reader`](abandoned-replays.md).
+
+| After | Without a page | In total |
+| --- | --- | --- |
+| A signal | `removal_timeout` | `removal_timeout` |
+| `stop --cluster` | `removal_timeout` | `history_ms`, if that is longer |
+| The loss of the generation | 3 s, like a tail | `removal_timeout` |
+
+**A lost generation.** Each survivor serves its part of that history for twice `removal_timeout`, because another can leave one timeout later. The next generation's store has priority in `history_bytes`.
+A former replica also keeps its list of the daemons, without which a survey would miss the copies on leaves. A client's tail waits for its drain, and the other clients' notices do not.
+A drain there reports no gap: behind a partition, the generation and its history continue, and the client must keep its cursor.
+
+## Costs
+
+- A daemon's stop takes longer by its drains, in which its clients cannot send. For 6 MB, the whole test with the restart takes 1.5 s. A paused reader beyond the memory delays it by `removal_timeout`.
+- A drained replay is a backlog, so a stalled client without a backlog file now delays the exit as a live one does.
+- Behind a partition, a replaying client gets its notice 3 s later.
+- A paused reader's messages age by `removal_timeout` before the drain of a lost generation begins. Those that expire meanwhile are lost, with `slow_reader`.
+
+## Limits
+
+- The survivors' stores must prove the rest complete. Crashed holders can prevent that.
+- A replay whose SUBSCRIBE has no position at the loss gets the messages up to its daemon's position, and then `slow_reader`. That daemon was no recipient of later messages, and cannot tell whether any exist.
