@@ -8,4 +8,7 @@
 
 **Fix.** The survivors keep serving that history, and each [drains](replay-drain.md) its replays. The client then gets its tail and `no_quorum`, or `slow_reader` if the drain fails.
 
+**Open rest.** The SUBSCRIBE can lack a position at the loss: it is new, or has a prefix and waits for its replay. The client then gets every message up to its daemon's position, which is at most 3 s old, and `slow_reader`.
+Reading further would need the end of the survivors' stores, which differs by shard, and no store proves that it has the last message. `loss_of_the_ring_completes_a_replay_before_its_join` is the expected failure.
+
 **Tests.** `ring_loss_completes_the_replays_of_paused_readers`, `loss_of_the_ring_completes_every_replay` and `tails::drains` require every message. `ring_loss_reports_an_abandoned_replay` has a receive budget that is too small.

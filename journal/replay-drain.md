@@ -13,11 +13,11 @@ The plan was on paper, and differed in four points.
 | A stop's report states a drain, and the barrier waits only without a running quorum | Every stop drains before it reports `Drained` | It needs no new encoding, so it works at protocol version 8. A daemon cannot know whether the others get their signals 3 s later |
 | A stop releases nothing, so that a waiting `send` does not read ahead | It delivers as before | Such a `send` already read a paced replay ahead. With deliveries, a reading client completes a replay that exceeds the memory |
 
-**Memory.** A drain is unpaced up to 7/16 of `receive_budget_bytes`, because the backlog file is a second copy within that budget. Above that, it continues at the reader's pace.
+**Memory.** Drains are unpaced up to 5/8 of `receive_budget_bytes`, which exceeds a full pool of held events. One client gets at most 7/16, because its backlog file is a second copy within that budget. Above that, a drain continues at the reader's pace.
 
-**Time limits.** A drain that gets no page for a time is abandoned, with [`slow_reader`](abandoned-replays.md).
+**Time limits.** A drain that delivers nothing for a time is abandoned, with [`slow_reader`](abandoned-replays.md).
 
-| After | Without a page | In total |
+| After | Without progress | In total |
 | --- | --- | --- |
 | A signal | `removal_timeout` | `removal_timeout` |
 | `stop --cluster` | `removal_timeout` | `history_ms`, if that is longer |

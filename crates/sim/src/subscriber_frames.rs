@@ -307,13 +307,12 @@ impl Clients {
         let subscriber = &self.connections[index].subscriber;
         let (total_bytes, budget_bytes) =
             self.receive_budget_bytes.map_or((0, usize::MAX), |bytes| (self.count_receive_bytes(now, host), bytes));
-        let is_unpaced = subscriber.is_draining && total_bytes <= budget_bytes / 16 * 7;
-        let unread_bytes = if is_unpaced { 0 } else { subscriber.count_unread_bytes(now) };
-        let unread_bytes = if subscriber.is_stalled { subscriber.receive_limit_bytes } else { unread_bytes };
+        let limit_bytes = subscriber.receive_limit_bytes;
+        let unread_bytes = if subscriber.is_stalled { limit_bytes } else { subscriber.count_unread_bytes(now) };
+        let space = ReceiveSpace { limit_bytes, unread_bytes, total_bytes, budget_bytes };
+        let space = if subscriber.is_draining { space.extend_for_drain() } else { space };
         let [total_bytes, budget_bytes] = [total_bytes, budget_bytes].map(|bytes| bytes / self.replay_pool_divisor);
-        let space =
-            ReceiveSpace { limit_bytes: subscriber.receive_limit_bytes, unread_bytes, total_bytes, budget_bytes };
-        Some(space).filter(|_| !self.overflowed.contains(&index))
+        Some(ReceiveSpace { total_bytes, budget_bytes, ..space }).filter(|_| !self.overflowed.contains(&index))
     }
 
     /// A client flushes after each request, except for the SUBSCRIBE of a replay.

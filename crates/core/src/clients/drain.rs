@@ -18,7 +18,7 @@ use crate::{ClientKey, Time};
 /// The time limits of the drains of one daemon.
 pub(crate) struct DrainTimer {
     started_at: Time,
-    /// The last value of [`Replays::page_count`], and since when it has been that.
+    /// The last value of `Subscribers::released_bytes`, and since when it has been that.
     progress: (u64, Time),
 }
 
@@ -26,19 +26,19 @@ impl DrainTimer {
     /// Starts the drain of every replay in `clients`.
     pub fn begin_drains(context: &mut Context, clients: &ClientTable) -> Self {
         clients.subscribers.iterate_replaying_clients().for_each(|client| context.output.begin_drain(client));
-        Self { started_at: context.now, progress: (0, context.now) }
+        Self { started_at: context.now, progress: (clients.subscribers.released_bytes, context.now) }
     }
 
-    /// Returns whether `history` has delivered no page for `max_stall`, or the drains have lasted for `max_duration`.
+    /// Returns whether the replays in `clients` have delivered nothing for `max_stall`, or the drains have lasted for `max_duration`.
     pub fn check_timeout(
         &mut self,
         context: &mut Context,
-        history: &Replays,
+        clients: &ClientTable,
         max_stall: Duration,
         max_duration: Duration,
     ) -> bool {
-        if history.page_count != self.progress.0 {
-            self.progress = (history.page_count, context.now);
+        if clients.subscribers.released_bytes != self.progress.0 {
+            self.progress = (clients.subscribers.released_bytes, context.now);
         }
         context.check_deadline((self.progress.1 + max_stall).min(self.started_at + max_duration))
     }
@@ -47,7 +47,7 @@ impl DrainTimer {
 /// The drains in a lost generation that this daemon has left.
 pub(crate) struct LostStreamDrain {
     pub generation: u64,
-    /// It only states the stream's last position.
+    /// It only states the stream's end.
     delivery: Delivery,
     /// The clients that still replay, each with the frames of its tail once that is final.
     pub tails: BTreeMap<ClientKey, Vec<Vec<u8>>>,
@@ -59,7 +59,7 @@ impl LostStreamDrain {
     pub fn new(context: &mut Context, clients: &ClientTable, generation: u64, position: u64) -> Option<Box<Self>> {
         let tails = clients.subscribers.iterate_replaying_clients().map(|client| (client, Vec::new()));
         let (tails, mut delivery) = (BTreeMap::from_iter(tails), Delivery::default());
-        delivery.position = position;
+        (delivery.position, delivery.ended_at) = (position, Some(context.now));
         let timer = DrainTimer::begin_drains(context, clients);
         (!tails.is_empty()).then(|| Box::new(Self { generation, delivery, tails, timer }))
     }
@@ -84,6 +84,6 @@ impl LostStreamDrain {
             false
         });
         let max_duration = context.get_absence_limit();
-        self.timer.check_timeout(context, history, context.get_duration(Timeouts::TAIL_WAIT), max_duration)
+        self.timer.check_timeout(context, clients, context.get_duration(Timeouts::TAIL_WAIT), max_duration)
     }
 }

@@ -34,6 +34,18 @@ pub struct ReceiveSpace {
     pub budget_bytes: usize,
 }
 
+impl ReceiveSpace {
+    /// Returns the space of a client in a drain. That ignores its unread events while the budget has space for later live
+    /// events, and for a backlog file with a copy of those unread ones.
+    pub fn extend_for_drain(self) -> Self {
+        let eighth_bytes = self.budget_bytes / 8;
+        match self.total_bytes < 5 * eighth_bytes && self.total_bytes + self.unread_bytes < 7 * eighth_bytes {
+            true => Self { unread_bytes: 0, ..self },
+            false => self,
+        }
+    }
+}
+
 /// Why a client that resumes can miss messages, or cannot repeat its unconfirmed sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResumptionFailure {
@@ -89,7 +101,7 @@ pub trait Output {
     fn record_held_bytes(&mut self, _client: ClientKey, _held_bytes: usize) {}
 
     /// Reports that the client's stream will end once its replay has. From now on, only the caller's limit for all clients
-    /// applies to its unread events, and [`Output::get_receive_space`] omits them while that limit is distant.
+    /// applies to its unread events, and [`Output::get_receive_space`] uses [`ReceiveSpace::extend_for_drain`].
     fn begin_drain(&mut self, _client: ClientKey) {}
 
     /// Treats a subscriber like a client over its limit, because this daemon cannot provide its messages.

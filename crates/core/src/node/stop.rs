@@ -72,13 +72,7 @@ impl Stop {
         self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
         self.phase = match phase {
             StopPhase::Draining if !self.is_drained(clients) => return,
-            StopPhase::Draining
-                if self.final_replays.poll_end(
-                    context,
-                    clients,
-                    (&mut participant.delivery, &participant.history.replays),
-                ) =>
-            {
+            StopPhase::Draining if self.final_replays.poll_end(context, clients, &mut participant.delivery) => {
                 StopPhase::Drained
             }
             StopPhase::Drained if participant.delivery.stop_phase == StopPhase::Closing => StopPhase::Closing,

@@ -16,7 +16,6 @@ mod delivery;
 mod delivery_delay;
 mod denials;
 mod disconnects;
-mod drain;
 mod handshake;
 mod input;
 mod listener;

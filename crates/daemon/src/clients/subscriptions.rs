@@ -98,12 +98,13 @@ impl ClientServer {
         let (total_bytes, budget_bytes) = (self.get_receive_memory_bytes(), self.options.limits.receive_budget_bytes);
         let connection = &mut self.connections[key];
         let (limit_bytes, unread_bytes) = (connection.receive_queue.get_limit_bytes(), connection.get_queued_bytes());
-        (!connection.output.is_closed()).then_some(ReceiveSpace {
-            limit_bytes,
-            unread_bytes,
-            total_bytes,
-            budget_bytes,
-        })
+        let space = ReceiveSpace { limit_bytes, unread_bytes, total_bytes, budget_bytes };
+        (!connection.output.is_closed()).then(|| if connection.is_draining { space.extend_for_drain() } else { space })
+    }
+
+    /// Implements `Output::begin_drain`.
+    pub fn begin_drain(&mut self, key: ClientKey) {
+        self.connections[key].is_draining = true;
     }
 
     /// Implements `Output::evict_subscriber`.

@@ -82,7 +82,7 @@ impl Output for NodeOutput<'_> {
     }
 
     fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
-        self.clients.get_receive_space(client).map(|space| self.clients.extend_receive_space(client, space))
+        self.clients.get_receive_space(client)
     }
 
     fn begin_drain(&mut self, client: ClientKey) {

@@ -47,6 +47,8 @@ struct GenerationRecord {
     failures: BTreeMap<(HostIndex, usize), Failure>,
     /// Present after a loss of the ring: the last message that no survivor has stored then.
     ring_loss_position: Option<u64>,
+    /// By host, the position of its stream at the last sample.
+    stream_positions: BTreeMap<HostIndex, u64>,
 }
 
 #[derive(Clone, Default)]
@@ -168,6 +170,7 @@ impl Ledger {
                 (node.get_history_range().unwrap_or_default(), node.get_counters());
             let state = &mut self.hosts[host];
             end_position = end_position.max(end);
+            record.stream_positions.insert(host, node.get_status().position);
             let has_evicted = std::mem::replace(&mut state.eviction_count, counters.history_eviction_count)
                 < counters.history_eviction_count;
             if has_evicted && 4 * counters.history_bytes as usize >= 3 * cluster.hosts[host].config.tuning.history_bytes
@@ -279,6 +282,10 @@ impl Stores<'_> {
         } else {
             duration.min(self.measure_age(self.record.evicted_position))
         }
+    }
+
+    pub fn get_stream_position(&self, host: HostIndex) -> u64 {
+        self.record.stream_positions.get(&host).copied().unwrap_or(0)
     }
 
     pub fn is_old(&self, position: u64) -> bool {

@@ -8,7 +8,7 @@ mod ledger;
 mod readers;
 mod verdicts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use ordercast_core::Time;
@@ -32,6 +32,7 @@ pub enum ViolationKind {
     DelayedRequest,
     EvictedFastReader,
     AbandonedReplay,
+    UnorderedSubscription,
     ConcealedAbandonment,
     UndoneLeave,
 }
@@ -41,7 +42,7 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(self, SlowReplay | AbandonedReplay | LossInStopWithoutQuorum)
+        matches!(self, SlowReplay | UnorderedSubscription | LossInStopWithoutQuorum)
     }
 }
 
@@ -98,6 +99,8 @@ pub(crate) struct HistoryRules {
     ledger: Ledger,
     /// By host, the latest submission time of a request that has a position.
     ordered_submission_times: Vec<Time>,
+    /// The connections whose SUBSCRIBE for a replay has a position.
+    joined_connections: BTreeSet<ConnectionIndex>,
     /// By connection id and group, the position of a leave that no join has followed.
     leave_positions: BTreeMap<(u64, String), u64>,
 }
@@ -110,6 +113,7 @@ impl HistoryRules {
             violations: Vec::new(),
             ledger: Ledger::new(host_count),
             ordered_submission_times: vec![Time(0); host_count],
+            joined_connections: BTreeSet::new(),
             leave_positions: BTreeMap::new(),
         }
     }

@@ -22,6 +22,9 @@ impl HistoryRules {
         let latest_time = &mut self.ordered_submission_times[connection.host];
         *latest_time = submitted_at.max(*latest_time);
         let (delay, (_, requested_at)) = (*latest_time - submitted_at, connection.subscriber.replay_request?);
+        if submitted_at == requested_at {
+            self.joined_connections.insert(index);
+        }
         // The SUBSCRIBE itself may wait for its replay.
         let is_delayed = submitted_at > requested_at
             && connection.subscriber.live_at.is_none_or(|live_at| submitted_at < live_at)
@@ -57,13 +60,18 @@ impl HistoryRules {
         let is_cluster_stop = cluster.iterate_nodes().all(|node| is_ending(node.get_state()));
         let is_replay_possible = !stores.is_old(position + 1) && !stores.is_evicted(position + 1);
         let has_gap = stores.list_missing_after(position).iter().any(|&missing| stores.has_loss_cause(missing));
-        if is_replaying
+        // A drain also includes the events behind the replay.
+        if (is_replaying || subscriber.is_draining)
             && is_replay_possible
             && (is_cluster_stop && !has_gap || stores.has_survived_ring_loss(position))
         {
             let cause = if is_cluster_stop { "stop of the cluster" } else { "loss of the ring" };
             let text = format!("lost the rest of its replay in a {cause}, after position {position}");
-            return Some((ViolationKind::AbandonedReplay, text));
+            let is_unordered = !is_cluster_stop
+                && !self.joined_connections.contains(&index)
+                && position >= stores.get_stream_position(connection.host);
+            let kind = if is_unordered { ViolationKind::UnorderedSubscription } else { ViolationKind::AbandonedReplay };
+            return Some((kind, text));
         }
         // A fault ends the stream, or delays events, which then arrive faster than the reader's groups produce them.
         let has_cause = has_gap || cluster.has_fault_since(requested_at, |_| true);

@@ -204,17 +204,11 @@ fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
     }
 }
 
-/// Bugs 2801 and 2901.
+/// The open rest of bug 2906.
 #[test]
-fn stop_of_the_cluster_completes_every_replay() {
-    assert_no_violation(ViolationKind::AbandonedReplay, &[25, 18]);
-}
-
-/// Bug 2906.
-#[test]
-#[should_panic(expected = "lost the rest of its replay in a loss of the ring")]
-fn loss_of_the_ring_completes_every_replay() {
-    assert_no_violation(ViolationKind::AbandonedReplay, &[29, 20, 2, 81, 22, 62, 153]);
+#[should_panic(expected = "UnorderedSubscription: ")]
+fn loss_of_the_ring_completes_a_replay_before_its_join() {
+    assert_no_violation(ViolationKind::UnorderedSubscription, &[22, 62, 153]);
 }
 
 /// Bug 2204.

@@ -50,6 +50,18 @@ fn quick_set_of_history_faults_passes() {
     run_in_parallel(run_history_faults, 0..20);
 }
 
+/// Bugs 2801 and 2901, as `AbandonedReplay`.
+#[test]
+fn stop_of_the_cluster_completes_every_replay() {
+    run_in_parallel(run_history_faults, [25, 81, 18]);
+}
+
+/// Bug 2906, as `AbandonedReplay`.
+#[test]
+fn loss_of_the_ring_completes_every_replay() {
+    run_in_parallel(run_history_faults, [29, 20, 22, 62]);
+}
+
 /// Bug 4101. A nearly full store has a shard that has begun recently.
 #[test]
 fn full_store_withholds_only_its_oldest_eighth_from_a_replay() {

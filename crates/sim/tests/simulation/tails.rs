@@ -1,5 +1,6 @@
 //! After the loss of the whole ring, the survivors deliver the same safe messages behind a marker. Bug 109.
 
+mod drains;
 mod exchange;
 mod pauses;
 

@@ -10,7 +10,6 @@ use crate::clients::delivery::Delivery;
 use crate::clients::drain::DrainTimer;
 use crate::clients::submission::ClientTable;
 use crate::format::record::{RecordType, StopPhase};
-use crate::history::Replays;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
@@ -37,12 +36,7 @@ pub(crate) struct FinalReplays {
 impl FinalReplays {
     /// Returns whether every replay has ended, or the drains have timed out. In a stop of the cluster, the log then has
     /// the report of that.
-    pub fn poll_end(
-        &mut self,
-        context: &mut Context,
-        clients: &mut ClientTable,
-        (delivery, history): (&mut Delivery, &Replays),
-    ) -> bool {
+    pub fn poll_end(&mut self, context: &mut Context, clients: &mut ClientTable, delivery: &mut Delivery) -> bool {
         if let Some(connection_id) = self.reported_id {
             return clients.find_connection(connection_id).is_none();
         }
@@ -51,7 +45,7 @@ impl FinalReplays {
         // After a signal, the generation usually continues, and the daemon's clients wait for its restart.
         let max_duration = if is_cluster_stop { timeout.max(context.config.tuning.history_duration) } else { timeout };
         let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
-        let has_timed_out = timer.check_timeout(context, history, timeout, max_duration);
+        let has_timed_out = timer.check_timeout(context, clients, timeout, max_duration);
         if has_timed_out && is_cluster_stop {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.wake_now();

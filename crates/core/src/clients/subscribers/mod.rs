@@ -57,6 +57,8 @@ pub(crate) struct Subscribers {
     /// The replays before this key have had their turn in the present check.
     next_polled_client: ClientKey,
     pool: Pool,
+    /// The total size of the frames that replays have delivered.
+    pub released_bytes: u64,
 }
 
 impl Subscribers {
@@ -166,6 +168,7 @@ impl Subscribers {
             }
             let page_bytes = replay.released_bytes;
             let continues = replay.poll_replay(context, (clients, history, &mut self.pool), stream);
+            self.released_bytes += replay.released_bytes as u64;
             released_bytes += std::mem::take(&mut replay.released_bytes) - page_bytes;
             if !continues {
                 self.remove_replay(client);
@@ -238,7 +241,8 @@ impl ClientTable {
         if !subscribers.replays.is_empty() {
             history.deliver_pages(context, &mut subscribers);
             if context.check_interval(&mut subscribers.replay_poll_at, REPLAY_POLL_INTERVAL) {
-                let stream = StreamState { generation, position, overload_time: delivery.get_overload_time() };
+                let (overload_time, has_ended) = (delivery.get_overload_time(), delivery.ended_at.is_some());
+                let stream = StreamState { generation, position, overload_time, has_ended };
                 subscribers.poll_replays(context, (self, history), stream);
             }
         }

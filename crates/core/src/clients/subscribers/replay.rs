@@ -45,6 +45,8 @@ pub(super) struct StreamState {
     pub position: u64,
     /// See [`Delivery::get_overload_time`](crate::clients::delivery::Delivery::get_overload_time).
     pub overload_time: Option<Time>,
+    /// Whether no further request gets a position.
+    pub has_ended: bool,
 }
 
 pub(crate) struct Replay {
@@ -200,11 +202,17 @@ impl Replay {
     }
 
     /// Checks the cursor, once the daemon knows the cluster's position.
-    fn poll_start(&mut self, output: &mut dyn Output, clients: &mut ClientTable, generation: u64, live_position: u64) {
+    fn poll_start(&mut self, output: &mut dyn Output, clients: &mut ClientTable, stream: StreamState) {
+        let StreamState { generation, position: live_position, has_ended, .. } = stream;
         let join_position = self.handover.join_position;
         match (self.phase, self.start) {
             (ReplayPhase::New, Start::After(cursor)) if cursor.generation != generation => {
                 self.report_gap(output, HistoryGap::OtherGeneration)
+            }
+            (ReplayPhase::New | ReplayPhase::QueryingPosition, _)
+                if has_ended && self.get_position() < Some(join_position.unwrap_or(live_position)) =>
+            {
+                self.phase = ReplayPhase::Idle
             }
             (ReplayPhase::New, _) if join_position.is_some() || clients.query_position(self.client) => {
                 self.phase = ReplayPhase::QueryingPosition
@@ -237,7 +245,7 @@ impl Replay {
     }
 
     /// Starts or resumes the pass that the next event needs.
-    fn poll_pass(&mut self, now: Time, history: &mut Replays, live_position: u64, page_bytes: usize) {
+    fn poll_pass(&mut self, now: Time, history: &mut Replays, stream: StreamState, page_bytes: usize) {
         let handover = &self.handover;
         let (after, through) = match (handover.find_refill_span(), handover.join_position) {
             (Some(span), _) => (Some(span.after), Some(span.through)),
@@ -246,7 +254,8 @@ impl Replay {
             (None, Some(join_position)) => (self.get_position(), Some(join_position)),
             (None, None) => {
                 let awaits_join = self.deferred_join.is_none() && handover.position.is_some();
-                (self.get_position(), (!awaits_join).then_some(live_position))
+                let needs_last_pass = stream.has_ended && handover.position < Some(stream.position);
+                (self.get_position(), (!awaits_join || needs_last_pass).then_some(stream.position))
             }
         };
         match (self.phase, through) {
@@ -265,7 +274,7 @@ impl Replay {
         &mut self,
         context: &mut Context,
         (clients, history, pool): (&mut ClientTable, &mut Replays, &mut Pool),
-        StreamState { generation, position: live_position, overload_time }: StreamState,
+        stream: StreamState,
     ) -> bool {
         let Some(space) = self.get_space(context.output, pool) else {
             clients.submit_deferred_join(self.client);
@@ -276,16 +285,21 @@ impl Replay {
         if std::mem::replace(&mut self.target_bytes, target_bytes) != target_bytes {
             self.update_charge(context.output, pool);
         }
-        self.poll_start(context.output, clients, generation, live_position);
+        self.poll_start(context.output, clients, stream);
         let (has_gap, is_between_passes) = (self.handover.has_gap, self.phase == ReplayPhase::Idle);
-        let state = ReplayState { has_gap, is_between_passes, limit_bytes: space.limit_bytes, overload_time };
+        let state = ReplayState {
+            has_gap,
+            is_between_passes,
+            limit_bytes: space.limit_bytes,
+            overload_time: stream.overload_time,
+        };
         self.deferred_join.take_if(|join| join.poll_submission(context, clients, self.client, state));
         let page_bytes = self.advance_output(context.output, pool);
         if self.handover.is_complete() {
             context.output.record_held_bytes(self.client, 0);
             return false;
         } else if page_bytes > 0 {
-            self.poll_pass(context.now, history, live_position, page_bytes);
+            self.poll_pass(context.now, history, stream, page_bytes);
         }
         self.check_pause(context, space, pool);
         true

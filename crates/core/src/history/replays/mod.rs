@@ -84,8 +84,6 @@ pub(crate) struct Replays {
     round_at: Time,
     /// Whether some replay may have a page or a gap to deliver.
     has_results: bool,
-    /// The pages so far that have advanced a replay.
-    pub page_count: u64,
 }
 
 impl Default for Replays {
@@ -103,7 +101,6 @@ impl Default for Replays {
             search: None,
             round_at: Time::NEVER,
             has_results: false,
-            page_count: 0,
         }
     }
 }
@@ -172,7 +169,6 @@ impl Replays {
                     None => break,
                 }
                 work_bytes += frames.iter().map(|frame| frame.len()).sum::<usize>();
-                self.page_count += u64::from(replay.span.after > after);
                 context.counters.replayed_message_count += frames.len() as u64;
                 let page =
                     ReplayPage { after, through: replay.span.after, frames: &frames, is_last: replay.span.is_empty() };

@@ -1,0 +1,107 @@
+//! The replays that run when a generation is lost. Bug 2906.
+
+use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
+
+use super::*;
+
+const MESSAGE_COUNT: usize = 200;
+
+/// Also returns a client of leaf 1 that has joined `g0` and `old`. It needs minutes for its replay of the latter.
+fn start_with_slow_reader(protocol_version: u8) -> (Setup, ConnectionIndex) {
+    let mut setup = start_with_history(protocol_version);
+    let reader = connect_slow_reader(&mut setup);
+    (setup, reader)
+}
+
+fn start_with_history(protocol_version: u8) -> Setup {
+    let mut setup = Setup::with_parameters(|parameters| parameters.settings.protocol_version = protocol_version);
+    for _ in 0..MESSAGE_COUNT {
+        assert!(setup.simulation.cluster.send_message(setup.clients[0], Service::Safe, &["old"], 1000));
+    }
+    setup.simulation.run_for(SECOND);
+    setup
+}
+
+fn connect_slow_reader(setup: &mut Setup) -> ConnectionIndex {
+    let cluster = &mut setup.simulation.cluster;
+    let reader = cluster.connect_client(setup.leaves[1], "reader").unwrap();
+    cluster.set_replay_pace(reader, 16 << 10, 1000);
+    let targets = vec![Target::Group("g0"), Target::Group("old")];
+    cluster.request_subscription(reader, &SubscriptionRequest::Subscribe { start: Start::Oldest, targets });
+    setup.simulation.run_for(100 * MILLISECOND);
+    reader
+}
+
+/// Likewise, but the reader's daemon gets no part of the history until the fault is healed.
+fn start_with_blocked_reads() -> (Setup, ConnectionIndex, FaultId) {
+    let mut setup = start_with_history(9);
+    let rule = LinkRule::impair_inbound(&setup.leaves[1..2], Filter::Kind("History"), BLOCKED);
+    let fault = setup.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let reader = connect_slow_reader(&mut setup);
+    (setup, reader, fault)
+}
+
+fn wait_for_notice(setup: &mut Setup, reader: ConnectionIndex) {
+    assert!(setup.simulation.cluster.get_replay_extent(reader).1 < MESSAGE_COUNT / 4);
+    setup.simulation.wait_until("the reader's notice", 9 * SECOND, |cluster| !cluster.is_open(reader));
+}
+
+#[track_caller]
+fn assert_complete_replay(setup: &Setup, reader: ConnectionIndex) {
+    let cluster = &setup.simulation.cluster;
+    assert_eq!((cluster.get_replay_extent(reader).1, cluster.get_replay_end(reader)), (MESSAGE_COUNT, Some(Ok(()))));
+}
+
+/// Leaves one ring member with the history. Every leaf holds an unreleased message.
+fn lose_ring_with_held_message(setup: &mut Setup) {
+    setup.block_acknowledgements(5..6);
+    setup.send_message(0, "g0");
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.ring[..2].to_vec()));
+    setup.blocked_streams.drain(..).for_each(|fault| setup.simulation.cluster.heal_fault(fault));
+}
+
+#[test]
+fn tail_follows_the_drain() {
+    for protocol_version in [8, 9] {
+        let (mut setup, reader) = start_with_slow_reader(protocol_version);
+        lose_ring_with_held_message(&mut setup);
+        wait_for_notice(&mut setup, reader);
+        assert_complete_replay(&setup, reader);
+        assert_eq!(setup.finish_run(), (vec![1; 6], 7));
+    }
+}
+
+/// The reads succeed only once the other clients have their tails.
+#[test]
+fn drain_outlasts_the_cut_in_the_next_generation() {
+    let (mut setup, reader, fault) = start_with_blocked_reads();
+    lose_ring_with_held_message(&mut setup);
+    let other_client = setup.clients[1];
+    setup.simulation.wait_until("the cut", 9 * SECOND, |cluster| !cluster.is_open(other_client));
+    setup.simulation.cluster.heal_fault(fault);
+    wait_for_notice(&mut setup, reader);
+    assert_complete_replay(&setup, reader);
+    assert_eq!(setup.finish_run(), (vec![1; 6], 7));
+}
+
+#[test]
+fn stopping_daemon_drains_after_the_loss_of_its_generation() {
+    let (mut setup, reader) = start_with_slow_reader(9);
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.ring[..2].to_vec()));
+    // The stop waits for this send, which is never confirmed.
+    setup.send_message(1, "other");
+    setup.simulation.cluster.inject_fault(Fault::Stop(vec![setup.leaves[1]]));
+    wait_for_notice(&mut setup, reader);
+    assert_complete_replay(&setup, reader);
+    setup.finish_run();
+}
+
+/// A report of a gap would be false, and the checker requires `slow_reader` for a replay without an end.
+#[test]
+fn drain_behind_a_partition_ends_without_a_gap() {
+    let (mut setup, reader, _) = start_with_blocked_reads();
+    setup.simulation.cluster.inject_fault(Fault::Partition(vec![setup.leaves[1]]));
+    wait_for_notice(&mut setup, reader);
+    assert_eq!(setup.simulation.cluster.get_replay_end(reader), None);
+    assert_eq!(setup.simulation.finish_run().analysis.summary.history_unavailable_count, 0);
+}
