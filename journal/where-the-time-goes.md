@@ -254,3 +254,7 @@ The build is f3dab886 with a trace of sampled safe rounds. Each host also sent a
 
 None of 680,000 probes was lost. Their delay exceeded the path's minimum by 0.5 ms at the median, and by 6 to 8 ms in the slowest 1%.
 A host with one core of steal time had 7 to 11 ms more before its socket, and 3 to 6 ms on the way out. So losses do not set the round's median, and a part of a late host's queue is beyond the daemon's reach. No follower fell far behind in these runs.
+
+## Offers and early demotions on 100 hosts
+
+**Question.** Do the offers of safe payloads shorten the round's tail on real hosts, where a part of the queue is in the tunnel? How often would the early demotion remove a follower that recovers by itself? The host model was fitted to neither. Good hosts have few late followers, so some runs take 60% of both cores of eight hosts, for 5 s each.
