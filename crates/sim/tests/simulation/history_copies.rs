@@ -266,6 +266,31 @@ fn history_of_one_busy_sender_uses_the_space_of_all_followers() {
     FilledCluster::start_cluster(parameters, 500).finish_with_complete_replay();
 }
 
+/// Bug 4183, which is open. A ring of three takes a message while one member is cut off. The other two crash in turn, before
+/// any copy to their replacements.
+#[test]
+#[should_panic(expected = "Some(Lost)")]
+fn exclusion_of_a_member_costs_no_copy_of_the_history() {
+    let mut parameters = disable_followers(build_ring_parameters(9, 3));
+    parameters.settings.commit_copies = 3;
+    let mut cluster = FilledCluster::start_cluster(parameters, 0);
+    let simulation = &mut cluster.simulation;
+    let members = simulation.cluster.list_ring_members();
+    let sender = simulation.cluster.connect_client(members[1], "origin").unwrap();
+    simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("History"), 1.0));
+    simulation.cluster.inject_fault(Fault::Partition(vec![members[0]]));
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g"], PAYLOAD_BYTES));
+    cluster.message_count += 1;
+    for &member in &members[1..] {
+        simulation.run_for(SECOND);
+        simulation.cluster.inject_fault(Fault::PowerLoss(vec![member]));
+    }
+    simulation.run_for(SECOND);
+    simulation.cluster.heal_all_faults();
+    simulation.wait_until_formed();
+    cluster.finish_with_complete_replay();
+}
+
 /// Bug 4362. Every stopping follower prefers the restarted leaf, whose one window the loss keeps small.
 #[test]
 fn concurrent_stops_keep_the_history_under_loss() {

@@ -235,10 +235,3 @@ fn replays_of_one_dominant_origin_outrun_the_expiry() {
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
     assert_no_violation(ViolationKind::SlowReplay, &[1328, 1279]);
 }
-
-/// Bug 4183. A member of a ring of three is excluded, and the other two fail within a second.
-#[test]
-#[should_panic(expected = "LossWithoutCause: ")]
-fn exclusion_of_a_member_costs_no_copy_of_the_history() {
-    run_seed(4_000_002_202, TraceLevel::Off);
-}
