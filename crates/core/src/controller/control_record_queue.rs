@@ -108,7 +108,11 @@ impl ControlRecordQueue {
 
     /// Queues a record that its cause repeats, unless one of its kind is waiting.
     pub fn queue_request(&mut self, record: ControlRecord) {
-        if self.requests.iter().all(|queued| discriminant(queued) != discriminant(&record)) {
+        let get_kind = |record: &ControlRecord| match record {
+            ControlRecord::ChangeState(change, _) => (discriminant(record), Some(*change)),
+            _ => (discriminant(record), None),
+        };
+        if self.requests.iter().all(|queued| get_kind(queued) != get_kind(&record)) {
             self.requests.push(record);
         }
     }
@@ -209,4 +213,20 @@ impl ControlRecordQueue {
 fn is_reportable(stream: &DaemonStream, sequencer: &Sequencer) -> bool {
     (stream.channel.heard_at.is_some() && !stream.are_records_lost)
         || !sequencer.suspended_daemons.contains(stream.attachment.slot)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::record::StateChange;
+    use crate::format::status::DemotionReason::{Lagging, Retired};
+
+    #[test]
+    fn waiting_demotion_discards_only_one_with_the_same_reason() {
+        let mut queue = ControlRecordQueue::default();
+        for (reason, expected_count) in [(Retired, 1), (Lagging, 2), (Retired, 2)] {
+            queue.queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), Vec::new()));
+            assert_eq!(queue.requests.len(), expected_count, "reason = {reason:?}");
+        }
+    }
 }

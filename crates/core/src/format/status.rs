@@ -307,7 +307,7 @@ pub enum SuspensionReason {
 pub enum DemotionReason {
     /// Its reports do not arrive.
     Unresponsive,
-    /// See [`Event::SlowReplica`].
+    /// Its acknowledgements are late, or its pings: see [`Event::SlowReplica`].
     Slow,
     /// It applies the log too slowly.
     Lagging,

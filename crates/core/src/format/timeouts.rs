@@ -113,6 +113,11 @@ impl Timeouts {
     pub const WINDOW_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// The least lag at which a follower is demoted.
     pub const MAX_FOLLOWER_LAG: Timeout = Timeout::from_millis(500);
+    /// A follower is late if its acknowledgements queue for this much longer than twice the median, for the period below.
+    pub const LATE_FOLLOWER_MARGIN: Timeout = Timeout::from_millis(25);
+    pub const LATE_FOLLOWER_PERIOD: Timeout = Timeout::from_millis(40);
+    /// How long a daemon that has moved can delay a demotion, and excuse a queue of its upstream.
+    pub const MAX_CATCH_UP: Timeout = Timeout::from_millis(600);
     /// Between a feeder's statuses, while the token moves and otherwise.
     pub const STATUS_INTERVAL: Timeout = Timeout::from_millis(10);
     pub const IDLE_STATUS_INTERVAL: Timeout = Timeout::from_millis(50);

@@ -382,13 +382,10 @@ impl Member {
             self.control_written_at = context.now;
         }
         if self.ring.index == Some(0) {
-            let change_requests = std::mem::take(&mut self.circulation.get_token_mut().change_requests);
-            records.extend(self.batcher.build_records(
-                context,
-                &self.upstream.replicated.sequencer,
-                conditions,
-                change_requests,
-            ));
+            let mut requests = std::mem::take(&mut self.circulation.get_token_mut().change_requests);
+            let (sequencer, pings) = (&self.upstream.replicated.sequencer, &self.planner.slow_replicas);
+            self.planner.follower_demotions.apply_budget(context, sequencer, (conditions, pings), &mut requests);
+            records.extend(self.batcher.build_records(context, sequencer, conditions, requests));
         }
         records
     }

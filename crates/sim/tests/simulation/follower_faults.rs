@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ordercast_core::status::{Event, Role};
+use ordercast_core::status::Role;
 use ordercast_sim::{
     Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, parse_host_name,
 };
@@ -64,18 +64,10 @@ fn wait_until_replaced(loaded: &mut LoadedCluster, host: HostIndex, timeout: Dur
     println!("d{host} was replaced after {duration:.0?}");
 }
 
-fn list_demoted_hosts(outcome: &Outcome) -> BTreeSet<HostIndex> {
-    let names = outcome.list_events().filter_map(|reported| match &reported.event {
-        Event::Demotion { daemon, .. } => Some(parse_host_name(daemon)),
-        _ => None,
-    });
-    names.collect()
-}
-
 #[track_caller]
 fn assert_only_blamed(outcome: &Outcome, host: HostIndex) {
     outcome.assert_only_affected(&[host]);
-    let demoted = list_demoted_hosts(outcome);
+    let demoted = outcome.list_demoted_hosts();
     assert!(demoted.iter().all(|&each| each == host), "a fault on d{host} demoted {demoted:?}");
 }
 
@@ -270,6 +262,6 @@ fn loss_on_every_link_demotes_no_follower() {
     for probability in [0.003, 0.02] {
         let mut loaded = start_cluster();
         loaded.run_fault(build_uniform_loss(Filter::All, probability), 5 * SECOND);
-        assert_eq!(list_demoted_hosts(&loaded.finish_run()), BTreeSet::new(), "probability = {probability}");
+        assert_eq!(loaded.finish_run().list_demoted_hosts(), BTreeSet::new(), "probability = {probability}");
     }
 }

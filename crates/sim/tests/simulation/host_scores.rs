@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ordercast_core::status::{Event, Role};
+use ordercast_core::status::Role;
 use ordercast_sim::{
     Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, StallPattern,
     WorkloadParameters, parse_host_name,
@@ -67,14 +67,6 @@ fn run_until_ring_is_stable(simulation: &mut Simulation) {
     assert_eq!(simulation.cluster.get_status(0).ring_epoch, ring_epoch);
 }
 
-fn list_demoted_hosts(outcome: &Outcome) -> BTreeSet<HostIndex> {
-    let names = outcome.list_events().filter_map(|reported| match &reported.event {
-        Event::Demotion { daemon, .. } => Some(parse_host_name(daemon)),
-        _ => None,
-    });
-    names.collect()
-}
-
 /// Returns the p99 of the messages between other hosts than `excluded_hosts`, which were sent in `interval_ns`.
 fn compute_p99(outcome: &Outcome, interval_ns: std::ops::Range<u64>, excluded_hosts: &[HostIndex]) -> Duration {
     let deliveries = outcome.list_deliveries().into_iter().filter(|(sample, hosts)| {
@@ -113,7 +105,7 @@ fn roles_follow_the_speeds_under_load_and_then_stay() {
     outcome.assert_only_affected(&[]);
     outcome.assert_max_reformations(RING_SIZE);
     outcome.assert_max_wait(&[], 100 * MILLISECOND);
-    assert!(list_demoted_hosts(&outcome).iter().all(|host| slow_hosts.contains(host)));
+    assert!(outcome.list_demoted_hosts().iter().all(|host| slow_hosts.contains(host)));
 }
 
 /// Each exchange raises the required gain, so a factor of 2 moves only a part of the roles at once.
@@ -128,7 +120,7 @@ fn member_and_followers_with_half_the_speed_lose_their_roles_under_load() {
     let outcome = loaded.finish_run();
     outcome.assert_only_affected(&[]);
     outcome.assert_max_reformations(1);
-    assert_eq!(list_demoted_hosts(&outcome), BTreeSet::from_iter(slow_hosts[1..].to_vec()));
+    assert_eq!(outcome.list_demoted_hosts(), BTreeSet::from_iter(slow_hosts[1..].to_vec()));
 }
 
 /// Bug 2367.
@@ -142,7 +134,7 @@ fn steal_time_under_load_moves_a_follower_but_no_member() {
     loaded.simulation.run_for(10 * SECOND);
     let outcome = loaded.finish_run();
     outcome.assert_max_reformations(0);
-    assert_eq!(list_demoted_hosts(&outcome), BTreeSet::from([follower]));
+    assert_eq!(outcome.list_demoted_hosts(), BTreeSet::from([follower]));
 }
 
 /// Bug 2367.
@@ -226,7 +218,7 @@ fn others_recover_within_10_s_if_a_tenth_of_the_hosts_stall() {
     });
     assert!(recovered <= undisturbed.mul_f64(1.3), "the p99 has risen from {undisturbed:?} to {recovered:?}");
     outcome.assert_only_affected(&stalling_hosts);
-    assert!(list_demoted_hosts(&outcome).iter().all(|host| stalling_hosts.contains(host)));
+    assert!(outcome.list_demoted_hosts().iter().all(|host| stalling_hosts.contains(host)));
 }
 
 /// Returns a cluster whose streams are most of each follower's traffic, and each host's rate in bytes per microsecond.
@@ -269,7 +261,7 @@ fn follower_whose_link_is_just_full_loses_its_leaves_and_keeps_its_role() {
     assert_eq!(count_leaves(&loaded.simulation.cluster, follower), 0);
     let outcome = loaded.finish_run();
     outcome.assert_only_affected(&[]);
-    assert_eq!(list_demoted_hosts(&outcome), BTreeSet::new());
+    assert_eq!(outcome.list_demoted_hosts(), BTreeSet::new());
 }
 
 #[test]
@@ -288,7 +280,7 @@ fn load_is_carried_within_5_s_if_a_quarter_of_the_uplinks_are_too_slow_for_a_fol
     assert!(p99 < 100 * MILLISECOND, "a backlog remains: the p99 is {p99:?}");
     outcome.assert_only_affected(&weak_hosts);
     outcome.assert_no_disconnect();
-    assert!(list_demoted_hosts(&outcome).iter().all(|host| weak_hosts.contains(host)));
+    assert!(outcome.list_demoted_hosts().iter().all(|host| weak_hosts.contains(host)));
 }
 
 /// Some healthy replicas then have only slow peers.
@@ -302,7 +294,7 @@ fn many_slow_followers_leave_together_and_no_healthy_one_leaves() {
         let delay = Impairment::Delay { probability: 1.0, min: 30 * MILLISECOND, max: 30 * MILLISECOND };
         cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_outbound(&slow_hosts, Filter::All, delay)]));
         wait_until_replicas_match(&mut loaded.simulation, 5 * SECOND, |host| !slow_hosts.contains(&host));
-        assert_eq!(list_demoted_hosts(&loaded.finish_run()), BTreeSet::from_iter(slow_hosts), "seed = {seed}");
+        assert_eq!(loaded.finish_run().list_demoted_hosts(), BTreeSet::from_iter(slow_hosts), "seed = {seed}");
     }
 }
 

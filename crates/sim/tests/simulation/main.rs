@@ -11,6 +11,7 @@ mod copy_backlog;
 mod corrupt_messages;
 mod daemon_faults;
 mod datagram_limits;
+mod demotion_budget;
 mod direct_acknowledgements;
 mod divergence;
 mod failover;

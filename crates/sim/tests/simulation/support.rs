@@ -135,6 +135,14 @@ impl Outcome {
         hosts.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0)
     }
 
+    pub fn list_demoted_hosts(&self) -> BTreeSet<HostIndex> {
+        let names = self.list_events().filter_map(|reported| match &reported.event {
+            Event::Demotion { daemon, .. } => Some(parse_host_name(daemon)),
+            _ => None,
+        });
+        names.collect()
+    }
+
     pub fn count_reformations(&self) -> usize {
         self.count_events(|event| matches!(event, Event::Reformation { .. }))
     }

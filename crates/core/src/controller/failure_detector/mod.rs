@@ -1,6 +1,8 @@
 //! Decides that a daemon is silent, slow or lossy. `placement` and the sequencer act on the result.
 
+mod ack_tracker;
 mod lag_tracker;
+mod late_follower;
 mod lateness;
 mod leaf_detector;
 mod leaf_verdict;
@@ -14,6 +16,8 @@ mod slow_replica;
 mod stalled_member;
 mod state_change_batcher;
 
+pub(crate) use ack_tracker::AckTracker;
+pub(crate) use late_follower::LateFollowerDetector;
 pub(crate) use lateness::LatenessMeter;
 pub(crate) use leaf_detector::LeafFailureDetector;
 pub(crate) use progress_tracker::ProgressTracker;

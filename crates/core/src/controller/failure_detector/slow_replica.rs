@@ -1,4 +1,4 @@
-//! The one rule by which a running replica loses its role: its score is far above the median of all replicas.
+//! The rule by which a replica with late or lost pings loses its role: its score is far above the median of all replicas.
 //!
 //! Each replica reports its [`Lateness`] to the leader, which applies the rule and logs the score with its inputs.
 
@@ -68,6 +68,8 @@ struct Report {
     number: u64,
     /// The last period with an unusual load, and with samples from that load.
     load_period: Range<Time>,
+    /// The end of the window that includes its last `send_rate` above [`USUAL_RATE_PERCENT`].
+    high_rate_until: Time,
     /// A `send_rate` that it has had in that period without a queue, after a whole window of pings.
     steady_rate: Option<u32>,
     /// The part of its score above the threshold, whatever its load explains, and since when there has been one.
@@ -115,6 +117,8 @@ impl Report {
 pub(crate) struct SlowReplicaDetector {
     reports: BTreeMap<Slot, Report>,
     report_count: u64,
+    /// For each follower without a report in this epoch, the `report_count` since which it has had the role.
+    unreported_numbers: BTreeMap<Slot, u64>,
 }
 
 impl SlowReplicaDetector {
@@ -133,6 +137,30 @@ impl SlowReplicaDetector {
         self.reports.get(&slot).is_some_and(|report| report.relief_since.is_some())
     }
 
+    /// Whether the replica in `slot` has sent much more than the median of its role within the last window of pings.
+    pub fn has_high_send_rate(&self, now: Time, slot: Slot) -> bool {
+        self.reports.get(&slot).is_some_and(|report| now < report.high_rate_until)
+    }
+
+    /// Whether the pings of the replica in `slot` are clearly later than those of `other_slot`, with the worst ones included.
+    pub fn has_later_pings(&self, context: &Context, slot: Slot, other_slot: Slot) -> bool {
+        let tolerated_delay = context.get_duration(Timeouts::FOLLOWER_LATENESS);
+        let [score, other_score] = [slot, other_slot].map(|slot| {
+            self.reports.get(&slot).map_or(0, |report| report.lateness.typical.compute_score(tolerated_delay))
+        });
+        score > other_score + TOLERATED_SCORE / 2
+    }
+
+    /// Adds an empty report for each follower whose first one is overdue. It then counts as lossy, as after a later one.
+    fn add_unreported_followers(&mut self, sequencer: &Sequencer) {
+        let followers = sequencer.replicas.followers.iterate_slots().filter(|slot| !self.reports.contains_key(slot));
+        let get_number = |slot| self.unreported_numbers.get(&slot).copied().unwrap_or(self.report_count);
+        self.unreported_numbers = followers.map(|slot| (slot, get_number(slot))).collect();
+        let max_count = MAX_MISSED_FOLLOWER_REPORT_COUNT * u64::from(sequencer.replicas.all.count_slots());
+        let overdue = self.unreported_numbers.iter().filter(|&(_, number)| self.report_count - number > max_count);
+        self.reports.extend(overdue.map(|(&slot, &number)| (slot, Report { number, ..Report::default() })));
+    }
+
     /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
     pub fn list_slow_replicas(
         &mut self,
@@ -143,6 +171,7 @@ impl SlowReplicaDetector {
         let is_ring_busy = conditions.is_ring_busy;
         let has_headroom = !is_ring_busy && conditions.load.is_some_and(|load| !load.is_overloaded());
         self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
+        self.add_unreported_followers(sequencer);
         let replica_count = self.reports.len() as u64;
         for (&slot, report) in &mut self.reports {
             let is_follower = sequencer.replicas.followers.contains(slot);
@@ -174,10 +203,12 @@ impl SlowReplicaDetector {
                 // Full links cap every rate, so the replica with the most load sends no more than the others.
                 let is_saturated = median_score > TOLERATED_SCORE
                     && 100 * u64::from(send_rate) >= SATURATED_RATE_PERCENT * u64::from(median_rate);
-                if is_saturated
-                    || 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
-                        > USUAL_RATE_PERCENT * u64::from(median_rate)
-                {
+                let has_high_rate = 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
+                    > USUAL_RATE_PERCENT * u64::from(median_rate);
+                if has_high_rate {
+                    report.high_rate_until = context.now + context.get_duration(Timeouts::PING_WINDOW);
+                }
+                if is_saturated || has_high_rate {
                     report.record_unusual_load(context, tolerated_delay);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);

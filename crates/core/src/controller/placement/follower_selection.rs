@@ -50,11 +50,13 @@ fn compute_count_with_extra_hosts(config: &Config, non_voters: EligibleNonVoters
 }
 
 /// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
-/// Ineligible replicas count as gone: copying their payloads makes the remaining ones late.
-pub(super) fn count_spare_replicas(config: &Config, sequencer: &Sequencer) -> usize {
+/// Stopping and retired replicas count as gone: copying their payloads makes the remaining ones late.
+pub(super) fn compute_min_replica_count(config: &Config, sequencer: &Sequencer) -> usize {
     let non_voters = sequencer.get_eligible_non_voters();
-    let replica_count = compute_replica_count(config, non_voters).min(sequencer.voter_count + non_voters.active_count);
-    sequencer.replicas.holders.iterate_slots().count().saturating_sub(replica_count - replica_count.div_ceil(6))
+    let voters =
+        sequencer.iterate_daemons().filter(|&(slot, daemon)| sequencer.is_voter(slot) && !daemon.identity.is_leaf_only);
+    let replica_count = compute_replica_count(config, non_voters).min(voters.count() + non_voters.active_count);
+    replica_count - replica_count.div_ceil(6)
 }
 
 /// Returns the followers beyond the replica count: the worst of the failure domains with the most replicas.

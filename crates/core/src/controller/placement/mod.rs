@@ -1,8 +1,10 @@
 //! The leader's assignment of roles: which daemons are ring members, and which are followers.
 
 mod cpu_meter;
+mod demotion_budget;
 mod demotions;
 mod exchanges;
+mod follower_demotions;
 mod follower_selection;
 mod leader_state;
 mod planner;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::LeaderState;
 use super::demotions::Demotions;
 use super::exchanges::Exchanges;
-use super::follower_selection::{count_spare_replicas, select_followers, select_surplus_followers};
+use super::follower_demotions::FollowerDemotions;
+use super::follower_selection::{select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use super::ring_spread::{
@@ -15,10 +16,10 @@ use super::scores::Scores;
 use super::transfer::{Snapshot, Transfer, poll_export};
 use crate::Time;
 use crate::base::daemon_set::Slot;
-use crate::controller::failure_detector::{SlowReplica, SlowReplicaDetector, StalledMemberDetector};
+use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::messages::transfer::{can_continue_transfers, get_first_transfer_number};
-use crate::format::record::{Attachment, ControlRecord, StateChange};
+use crate::format::record::{ControlRecord, StateChange};
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::{DemotionReason, ReformationReason};
 use crate::format::timeouts::Timeouts;
@@ -64,9 +65,7 @@ pub(crate) struct Planner {
     retirements: Retirements,
     pub slow_replicas: SlowReplicaDetector,
     stalled_members: StalledMemberDetector,
-    /// The followers in the last request for a demotion as slow, and the earliest time of the next request.
-    slow_followers: Vec<Attachment>,
-    follower_demotion_at: Time,
+    pub follower_demotions: FollowerDemotions,
     /// Since when a member has been slow.
     slow_since: Option<Time>,
     /// Whether a member was slow at the end of the previous epoch.
@@ -120,10 +119,26 @@ fn awaits_absent_host(context: &Context, sequencer: &Sequencer, transfer: &Trans
 
 impl Planner {
     pub fn begin_epoch(&mut self, context: &Context, config: &RingConfig, sequencer: &mut Sequencer) {
-        let Self { demotions, scores, mut exchanges, slow_since, mut transfers, is_adding_followers, .. } =
-            std::mem::take(self);
+        self.follower_demotions.begin_epoch();
+        let Self {
+            demotions,
+            scores,
+            mut exchanges,
+            follower_demotions,
+            slow_since,
+            mut transfers,
+            is_adding_followers,
+            ..
+        } = std::mem::take(self);
         exchanges.ring_pairs.clear();
-        *self = Self { demotions, scores, exchanges, had_slow_member: slow_since.is_some(), ..Self::default() };
+        *self = Self {
+            demotions,
+            scores,
+            exchanges,
+            follower_demotions,
+            had_slow_member: slow_since.is_some(),
+            ..Self::default()
+        };
         let version = sequencer.get_settings().protocol_version;
         if is_adding_followers && can_continue_transfers(version, context.config.address, config) {
             transfers.retain(|transfer| !config.members.contains(&transfer.learner));
@@ -203,16 +218,12 @@ impl Planner {
             }
         }
         let has_surplus = !surplus.is_empty();
+        self.follower_demotions.set_surplus_followers(sequencer, surplus);
         // A former follower keeps its payloads until the other replicas have copied them.
-        for (reason, slots) in
-            [(DemotionReason::Retired, retired_followers.collect()), (DemotionReason::Surplus, surplus)]
-        {
-            if !slots.is_empty() {
-                let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
-                leader
-                    .control_records
-                    .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
-            }
+        let attachments = Vec::from_iter(retired_followers.map(|slot| sequencer.get_attachment(slot)));
+        if !attachments.is_empty() {
+            let change = StateChange::Demote(DemotionReason::Retired);
+            leader.control_records.queue_request(ControlRecord::ChangeState(change, attachments));
         }
         let is_stopping =
             |peer: &Peer| sequencer.find_slot(peer.incarnation).is_none_or(|slot| sequencer.is_due_for_removal(slot));
@@ -417,7 +428,7 @@ impl Planner {
         })
     }
 
-    /// Demotes the slow followers, and returns a member that must leave the ring.
+    /// Proposes the slow followers for a demotion, and returns a member that must leave the ring.
     fn poll_faults(
         &mut self,
         context: &mut Context,
@@ -431,9 +442,7 @@ impl Planner {
             (self.slow_replicas.list_slow_replicas(context, sequencer, &conditions))
                 .into_iter()
                 .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
-        if let Some(record) = self.poll_slow_followers(context, sequencer, circulation, &followers) {
-            leader.control_records.queue_request(record);
-        }
+        self.follower_demotions.set_slow_followers(context.now, sequencer, followers);
         let slow_since = self.slow_since.take().unwrap_or(context.now);
         for member in members {
             let peer = get_peer(sequencer.get_daemon(member.slot));
@@ -447,33 +456,6 @@ impl Planner {
         }
         let index = self.stalled_members.find_stalled_index(context, ring, circulation, !self.transfers.is_empty())?;
         Some((*ring.config.members.get(index)?, ReformationReason::SlowMember))
-    }
-
-    /// Returns the demotion of the slow `followers`, which have the worst first. One whose peers may be the cause waits
-    /// for the others' demotion, which gives it new peers.
-    fn poll_slow_followers(
-        &mut self,
-        context: &Context,
-        sequencer: &Sequencer,
-        circulation: &Circulation,
-        followers: &[SlowReplica],
-    ) -> Option<ControlRecord> {
-        if followers.is_empty() || context.now < self.follower_demotion_at {
-            return None;
-        }
-        // Until a request is applied, another one could exceed the spare replicas.
-        self.slow_followers.retain(|&attachment| sequencer.is_current(attachment));
-        if self.slow_followers.is_empty() {
-            let mut slots = Vec::from_iter(followers.iter().filter(|each| !each.has_late_peers).map(|each| each.slot));
-            slots.extend(slots.is_empty().then_some(followers[0].slot));
-            slots.truncate(count_spare_replicas(context.config, sequencer));
-            self.slow_followers = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
-        }
-        if self.slow_followers.is_empty() {
-            return None;
-        }
-        self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
-        Some(ControlRecord::ChangeState(StateChange::Demote(DemotionReason::Slow), self.slow_followers.clone()))
     }
 
     /// The transfers end once this member has applied the record.

@@ -122,6 +122,9 @@ impl Scores {
                 100 * u64::from(entry.score.unwrap_or(0)) > WEAK_SCORE_PERCENT * u64::from(median_score);
             if followers.contains(slot) && (has_high_score || slow_replicas.needs_relief(slot)) {
                 entry.weak_at = Some(context.now);
+            } else if sequencer.replicas.weak_followers.contains(slot) {
+                // An earlier leader has found it weak.
+                entry.weak_at.get_or_insert(context.now);
             }
         }
         true

@@ -203,6 +203,16 @@ impl FollowerFeed {
         self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
     }
 
+    /// Returns the demotion of a follower that can never apply the next entry.
+    pub fn find_failure(&self, context: &Context, conditions: &RingConditions) -> Option<(DemotionReason, Slot)> {
+        // A daemon that has lost its snapshot answers, but acknowledges nothing.
+        let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
+        if is_stateless && self.get_age(context, None) > conditions.silence_limit {
+            return Some((DemotionReason::Unresponsive, self.slot));
+        }
+        self.is_entry_missing.then_some((DemotionReason::Lagging, self.slot))
+    }
+
     pub fn assess_follower(
         &mut self,
         context: &Context,
@@ -232,22 +242,16 @@ impl FollowerFeed {
             self.jitter_margin = compute_jitter_margin(context, round_trip, load.get_mean_peak_delay());
         }
         let silence_limit = limit.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + self.jitter_margin);
-        // A daemon that has lost its snapshot answers, but acknowledges nothing.
-        let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
         // A report answers a status, which a stalled feed does not deliver.
         let report_age = self.get_age(context, self.reported_at);
         let is_stalled = self.reported_at.is_some()
             && self.offset_checkpoint.is_some_and(|(_, since)| context.measure_detector_time(since) > limit);
         let change = match () {
             _ if silence > silence_limit => StateChange::Suspend(SuspensionReason::Silent),
-            _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
-                StateChange::Demote(DemotionReason::Unresponsive)
-            }
             _ if !is_stalled && report_age > LAG_LIMIT_COUNT * limit => {
                 StateChange::Demote(DemotionReason::Unresponsive)
             }
-            _ if self.is_entry_missing
-                || report_age > max_lag
+            _ if report_age > max_lag
                 || (self.get_lag(context) > max_lag && context.now >= self.many_lagging_until) =>
             {
                 StateChange::Demote(DemotionReason::Lagging)

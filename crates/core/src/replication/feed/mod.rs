@@ -18,8 +18,9 @@ use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::messages::change_requests::ChangeRequests;
 use crate::format::messages::load::Load;
 use crate::format::messages::log::{RecordRun, Shortcut};
-use crate::format::record::{Attachment, ControlRecord};
+use crate::format::record::{Attachment, ControlRecord, StateChange};
 use crate::format::ring_config::RingConfig;
+use crate::format::status::DemotionReason;
 use crate::ring::{Ring, RingConditions};
 use crate::sequencer::Sequencer;
 use crate::transport::channel::Channel;
@@ -248,6 +249,21 @@ impl Feeds {
             requests.merge(feed.assess_follower(context, sequencer, conditions, is_link_busy));
         }
         requests
+    }
+
+    /// Returns the demotions of the followers that can never apply the next entry. Those need no budget.
+    pub fn list_failures(
+        &self,
+        context: &Context,
+        sequencer: &Sequencer,
+        conditions: &RingConditions,
+    ) -> Vec<ControlRecord> {
+        let failures = Vec::from_iter(self.feeds.iter().filter_map(|feed| feed.find_failure(context, conditions)));
+        let build_record = |failures: &[(DemotionReason, Slot)]| {
+            let attachments = failures.iter().map(|&(_, slot)| sequencer.get_attachment(slot));
+            ControlRecord::ChangeState(StateChange::Demote(failures[0].0), attachments.collect())
+        };
+        failures.chunk_by(|first, second| first.0 == second.0).map(build_record).collect()
     }
 
     pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {

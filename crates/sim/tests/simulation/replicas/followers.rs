@@ -91,20 +91,29 @@ fn follower_that_reaches_the_members_only_with_short_datagrams_is_demoted() {
     expect_demotion_after_loss(Filter::LargerThan(80), |_| true);
 }
 
-/// The follower answers and reports, but gets the log more slowly than the ring commits it.
+/// Each follower answers and reports, but gets the log more slowly than the ring commits it. The first two use up the spare
+/// replicas, so only its feeder's limit demotes the third.
 #[test]
 fn lagging_follower_is_demoted() {
-    let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
-    let follower = cluster.sender.upstream;
-    for _ in 0..20 {
-        let rule = LinkRule::impair_inbound(&[follower], Filter::Kind("FeedDown"), build_delay(40 * MILLISECOND));
-        cluster.inject_fault(Fault::Links(vec![rule]));
-        cluster.run_for(100 * MILLISECOND);
+    let mut simulation = Simulation::new(build_replica_parameters());
+    (REPLICA_COUNT..24).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
+    let mut cluster = start_loaded_cluster(simulation);
+    let followers = cluster.followers[..3].to_vec();
+    for (&follower, step_count) in followers.iter().zip([4, 4, 20]) {
+        for _ in 0..step_count {
+            let rule = LinkRule::impair_inbound(&[follower], Filter::Kind("FeedDown"), build_delay(40 * MILLISECOND));
+            cluster.inject_fault(Fault::Links(vec![rule]));
+            cluster.run_for(100 * MILLISECOND);
+        }
     }
     let outcome = cluster.finish_run();
-    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
-    assert!(outcome.count_events(|event| *event == demotion) > 0);
-    outcome.assert_only_affected(&[follower]);
+    for (&follower, reason) in
+        followers.iter().zip([DemotionReason::Slow, DemotionReason::Slow, DemotionReason::Lagging])
+    {
+        let demotion = Event::Demotion { daemon: get_host_name(follower), reason };
+        assert!(outcome.count_events(|event| *event == demotion) > 0, "no {demotion:?}");
+    }
+    outcome.assert_only_affected(&followers);
 }
 
 #[test]
