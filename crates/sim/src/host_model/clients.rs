@@ -6,10 +6,12 @@ use std::time::Duration;
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Log, Recorder, SendAttempt};
 use ordercast_core::metrics::DurationRecorder;
 use ordercast_core::status::State;
-use ordercast_core::{ClientKey, Node, Time};
-use ordercast_wire::event::{MESSAGE_FRAME, Message, VIEW_FRAME, View};
+use ordercast_core::{ClientKey, ConnectError, Node, Time};
+use ordercast_wire::cursor::Cursor;
+use ordercast_wire::event::{MESSAGE_FRAME, Message, VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::split_frame;
 use ordercast_wire::request::{Content, Request, Service};
+use ordercast_wire::subscription::{Start, Target};
 use ordercast_workload::schedule::{Operation, OperationKind, ScheduledSend};
 
 use super::cluster::Environment;
@@ -17,12 +19,15 @@ use super::cpu::Cpu;
 use super::resumption::Resumptions;
 use crate::{HostIndex, get_host_name, parse_host_name};
 
+/// The scheduled time in the payloads of a client that a fault has targeted. It is after every measured interval.
+const UNMEASURED_TIME_US: u32 = u32::MAX;
+
 #[derive(Default)]
 struct Client {
     name: String,
     /// Its groups according to the schedule, also while it is disconnected.
     group_indexes: BTreeSet<u32>,
-    /// `None` once the connection has ended. It connects again only after a restart of its daemon.
+    /// `None` once the connection has ended. It connects again only after a restart of its daemon, or its own.
     handle: Option<ConnectionHandle>,
     send_count: u32,
     /// For each request without a position, whether it is a send.
@@ -31,6 +36,10 @@ struct Client {
     unconfirmed_bytes: usize,
     /// The value of [`Clients::wake_up_count`] at its last event.
     last_wake_up: u64,
+    /// Whether a fault has killed it. The latencies and the counts of deliveries then omit its messages.
+    is_targeted: bool,
+    /// Present from the kill of a resuming client until its next connection.
+    cursor: Option<Cursor>,
 }
 
 /// The events of one iteration of the daemon.
@@ -70,6 +79,8 @@ pub(super) struct Clients {
     host: HostIndex,
     /// By `ClientKey`. The keys of `resumptions` follow.
     clients: Vec<Client>,
+    /// The restarted clients that wait for the release of their names.
+    restarted_keys: Vec<ClientKey>,
     /// The operations that the daemon has not read, each with its time.
     requests: VecDeque<(Time, Operation)>,
     /// The cost of the requests since the last job of this thread.
@@ -89,15 +100,20 @@ impl Clients {
         Self { host, recorder: is_recorded.then(Recorder::new), wake_up_count: 1, ..Self::default() }
     }
 
-    pub fn add_client(&mut self, now: Time, node: &mut Node, name: String) {
-        self.clients.push(Client { name, ..Client::default() });
-        self.connect_client(now, node, self.clients.len() - 1);
+    pub fn is_recorded(&self) -> bool {
+        self.recorder.is_some()
     }
 
-    fn connect_client(&mut self, now: Time, node: &mut Node, key: ClientKey) {
-        let Client { name, group_indexes, .. } = std::mem::take(&mut self.clients[key]);
+    pub fn add_client(&mut self, now: Time, node: &mut Node, name: String) {
+        self.clients.push(Client { name, ..Client::default() });
+        self.connect_client(now, node, self.clients.len() - 1).expect("the daemon is active");
+    }
+
+    fn connect_client(&mut self, now: Time, node: &mut Node, key: ClientKey) -> Result<(), ConnectError> {
+        let connection_id = node.connect_client(key, &self.clients[key].name, true)?;
+        let Client { name, group_indexes, is_targeted, .. } = std::mem::take(&mut self.clients[key]);
         let options = ConnectionOptions {
-            connection_id: node.connect_client(key, &name, true).expect("the daemon is active"),
+            connection_id,
             client_name: &name,
             daemon_name: &get_host_name(self.host),
             receives_own_messages: true,
@@ -106,20 +122,47 @@ impl Clients {
         };
         let handle =
             self.recorder.as_mut().map_or(ConnectionHandle(0), |recorder| recorder.record_open(now.0, options));
-        self.clients[key] = Client { name, group_indexes, handle: Some(handle), ..Client::default() };
+        self.clients[key] = Client { name, group_indexes, is_targeted, handle: Some(handle), ..Client::default() };
+        Ok(())
     }
 
-    /// Connects every client to the restarted daemon, and queues its joins.
-    fn reconnect_clients(&mut self, environment: &Environment, now: Time, node: &mut Node) {
-        self.are_detached = false;
-        for key in 0..self.clients.len() {
-            self.connect_client(now, node, key);
-            let client_index = (key * environment.get_host_count() + self.host) as u32;
-            for &group_index in &self.clients[key].group_indexes {
-                let operation = Operation { time_us: 0, client_index, group_index, kind: OperationKind::Join };
-                self.requests.push_front((now, operation));
-            }
+    /// Connects a client again, and queues its joins, or subscribes it after its cursor.
+    fn reconnect_client(
+        &mut self,
+        environment: &Environment,
+        now: Time,
+        node: &mut Node,
+        key: ClientKey,
+    ) -> Result<(), ConnectError> {
+        let cursor = self.clients[key].cursor;
+        self.connect_client(now, node, key)?;
+        let group_indexes = self.clients[key].group_indexes.iter().copied();
+        if let Some(cursor) = cursor {
+            let targets = group_indexes.map(|index| Target::Group(&environment.group_names[index as usize]));
+            self.resumptions.subscribe_client(now, node, key, Start::After(cursor), &Vec::from_iter(targets));
+            return Ok(());
         }
+        let client_index = (key * environment.get_host_count() + self.host) as u32;
+        for group_index in group_indexes {
+            let operation = Operation { time_us: 0, client_index, group_index, kind: OperationKind::Join };
+            self.requests.push_front((now, operation));
+        }
+        Ok(())
+    }
+
+    /// Closes the connection without a flush. With a `cursor`, the client resumes from that after its restart.
+    pub fn kill_client(&mut self, now: Time, node: &mut Node, key: ClientKey, cursor: Option<Cursor>) {
+        self.restarted_keys.retain(|&other| other != key);
+        if self.clients[key].handle.is_some() {
+            node.set_time(now);
+            node.disconnect_client(key, ViewCause::Disconnect);
+            self.end_client(now, key, End::Closed);
+            (self.clients[key].is_targeted, self.clients[key].cursor) = (true, cursor);
+        }
+    }
+
+    pub fn restart_client(&mut self, key: ClientKey) {
+        self.restarted_keys.extend(self.clients[key].handle.is_none().then_some(key));
     }
 
     /// The calls are in the order of `time`.
@@ -139,7 +182,13 @@ impl Clients {
             && node.can_bind_connections()
             && !node.has_departing_predecessor()
         {
-            self.reconnect_clients(environment, now, node);
+            self.are_detached = false;
+            self.restarted_keys = Vec::from_iter(0..self.clients.len());
+        }
+        if !self.are_detached {
+            let mut keys = std::mem::take(&mut self.restarted_keys);
+            keys.retain(|&key| self.reconnect_client(environment, now, node, key).is_err());
+            self.restarted_keys = keys;
         }
         let mut request_count = 0;
         while self.get_request_time() <= now
@@ -158,9 +207,10 @@ impl Clients {
                 OperationKind::Join => (Request::Join(group), Recorder::record_join),
                 OperationKind::Leave => (Request::Leave(group), Recorder::record_leave),
                 OperationKind::Send(send) => {
-                    self.write_payload(key, operation.time_us, send);
+                    let is_targeted = self.clients[key].is_targeted;
+                    self.write_payload(key, if is_targeted { UNMEASURED_TIME_US } else { operation.time_us }, send);
                     let is_accepted = self.submit_send(environment, now, node, key, group, send);
-                    if environment.measured_interval.contains(&scheduled_at) {
+                    if !is_targeted && environment.measured_interval.contains(&scheduled_at) {
                         self.count_send(is_accepted, send);
                     }
                     continue;
@@ -244,6 +294,7 @@ impl Clients {
         self.open_wake_up.event_count += 1;
         self.open_wake_up.client_count += usize::from(client.last_wake_up != self.wake_up_count);
         client.last_wake_up = self.wake_up_count;
+        let is_targeted = client.is_targeted;
         match (split_frame(frame).expect("a frame has a type"), &mut self.recorder) {
             ((MESSAGE_FRAME, body), recorder) => {
                 let message = Message::decode(body).expect("a valid message");
@@ -251,12 +302,16 @@ impl Clients {
                 let [send_index, scheduled_us] = [words[0], words[1]].map(u32::from_le_bytes);
                 recorder.iter_mut().for_each(|recorder| recorder.record_delivery(handle, now.0, send_index, &message));
                 let scheduled_at = environment.load_start + Duration::from_micros(scheduled_us.into());
-                self.count_delivery(environment, scheduled_at, &message);
+                if !is_targeted {
+                    self.count_delivery(environment, scheduled_at, &message);
+                }
             }
             ((VIEW_FRAME, body), Some(recorder)) => {
                 recorder.record_view(handle, now.0, &View::decode(body).expect("a valid view"))
             }
-            ((frame_type, _), _) => assert_eq!(frame_type, VIEW_FRAME, "the workload is within the limits on joins"),
+            ((VIEW_FRAME, _), None) => {}
+            _ if is_targeted => self.resumptions.receive_frame(now, key, frame),
+            ((frame_type, _), _) => panic!("frame_type = {frame_type}, but the workload is within the limits on joins"),
         }
     }
 
@@ -318,6 +373,7 @@ impl Clients {
     /// Whether every request of an open connection is confirmed, and every event read.
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
+            && self.restarted_keys.is_empty()
             && self.resumptions.is_idle()
             && self.wake_ups.is_empty()
             && self.clients.iter().all(|client| client.handle.is_none() || client.unconfirmed_bytes == 0)

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
 use ordercast_core::status::Role;
+use ordercast_wire::cursor::Cursor;
 use ordercast_workload::random::{Stream, create_rng};
 use ordercast_workload::targets::{Candidates, Replicas, select_targets};
 use ordercast_workload::workload::{Action, Fault, Workload};
@@ -29,6 +30,8 @@ pub(super) struct Faults<'a> {
     /// By start time.
     pending: VecDeque<Fault>,
     records: Vec<FaultRecord>,
+    /// The time of each restart, and the indexes of its clients.
+    killed_clients: Vec<(Time, Vec<usize>)>,
     rng: Rng,
     /// One for each start and end of a fault. The caller takes them.
     pub descriptions: Vec<String>,
@@ -54,13 +57,10 @@ fn describe_hosts(cluster: &ModelCluster, hosts: &[HostIndex]) -> String {
 }
 
 impl<'a> Faults<'a> {
-    pub fn new(workload: &'a Workload) -> Result<Self> {
+    pub fn new(workload: &'a Workload) -> Self {
         let pending = VecDeque::from(workload.expand_faults());
-        for Fault { action, .. } in &pending {
-            ensure!(*action != Action::KillClients, "a fault's action is {action:?}, which the model does not have");
-        }
         let rng = create_rng(workload.seed, Stream::FaultTargets);
-        Ok(Self { workload, pending, records: Vec::new(), rng, descriptions: Vec::new() })
+        Self { workload, pending, records: Vec::new(), killed_clients: Vec::new(), rng, descriptions: Vec::new() }
     }
 
     /// Ends and starts the faults that are due.
@@ -69,6 +69,7 @@ impl<'a> Faults<'a> {
         self.end_faults(cluster, |record| {
             record.fault.duration_s.is_some_and(|duration_s| (now - record.started_at).as_secs_f64() >= duration_s)
         });
+        self.restart_clients(cluster, now);
         let interval_start = cluster.environment.measured_interval.start;
         while self.pending.front().is_some_and(|fault| interval_start + Duration::from_secs_f64(fault.at_s) <= now)
             && let Some(fault) = self.pending.pop_front()
@@ -91,6 +92,9 @@ impl<'a> Faults<'a> {
             previous: self.records.last().map_or(&[], |record| &record.hosts),
         };
         let hosts = select_targets(self.workload, &fault, &candidates, &mut self.rng)?;
+        if fault.action == Action::KillClients {
+            return self.kill_clients(cluster, fault, hosts);
+        }
         cluster.environment.targeted_hosts.extend(&hosts);
         self.descriptions.push(format!("{:?} of {}", fault.action, describe_hosts(cluster, &hosts)));
         match fault.action {
@@ -108,8 +112,37 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
+    fn kill_clients(&mut self, cluster: &mut ModelCluster, fault: Fault, client_indexes: Vec<usize>) -> Result<()> {
+        let (now, host_count) = (cluster.now, cluster.hosts.len());
+        for (host_index, host) in cluster.hosts.iter_mut().enumerate() {
+            let Some(daemon) = &mut host.daemon else { continue };
+            let status = daemon.node.get_status();
+            let cursor = status.generation.map(|generation| Cursor { generation, position: status.position });
+            for &client_index in client_indexes.iter().filter(|&index| index % host_count == host_index) {
+                let cursor = cursor.filter(|_| self.workload.is_resuming_client(client_index as u32));
+                ensure!(cursor.is_none() || !host.clients.is_recorded(), "the model cannot check a resuming client");
+                host.clients.kill_client(now, &mut daemon.node, client_index / host_count, cursor);
+            }
+        }
+        self.descriptions.push(format!("{:?} of {} clients", fault.action, client_indexes.len()));
+        self.killed_clients.extend(fault.duration_s.map(|each| (now + Duration::from_secs_f64(each), client_indexes)));
+        Ok(())
+    }
+
+    /// Restarts the killed clients that are due by `deadline`.
+    fn restart_clients(&mut self, cluster: &mut ModelCluster, deadline: Time) {
+        let host_count = cluster.hosts.len();
+        for (_, client_indexes) in self.killed_clients.extract_if(.., |(restart_at, _)| *restart_at <= deadline) {
+            self.descriptions.push(format!("end of {:?}", Action::KillClients));
+            for index in client_indexes {
+                cluster.hosts[index % host_count].clients.restart_client(index / host_count);
+            }
+        }
+    }
+
     pub fn end_all_faults(&mut self, cluster: &mut ModelCluster) {
         self.end_faults(cluster, |_| true);
+        self.restart_clients(cluster, Time::NEVER);
     }
 
     fn end_faults(&mut self, cluster: &mut ModelCluster, is_due: impl Fn(&FaultRecord) -> bool) {

@@ -19,7 +19,7 @@ pub struct ResumptionReport {
     pub durations: Vec<Duration>,
 }
 
-/// One host's resuming connections. They send nothing, and no latency includes their events.
+/// One host's resuming connections. No latency includes their events.
 #[derive(Default)]
 pub(super) struct Resumptions {
     /// The start of each duration, until its connection is current.
@@ -33,6 +33,11 @@ impl Resumptions {
     /// No other connection of `node` has `key`.
     pub fn resume_client(&mut self, now: Time, node: &mut Node, key: ClientKey, start: Start, targets: &[Target]) {
         node.connect_client(key, &format!("resumed{key}"), true).expect("the daemon is active");
+        self.subscribe_client(now, node, key, start, targets);
+    }
+
+    /// The connection with `key` is new.
+    pub fn subscribe_client(&mut self, now: Time, node: &mut Node, key: ClientKey, start: Start, targets: &[Target]) {
         let refusals = node.subscribe_targets(key, start, targets, 0).expect("it is the connection's first request");
         assert!(refusals.is_empty(), "the workload is within the limits on joins");
         self.start_times.insert(key, Some(now));

@@ -124,7 +124,7 @@ impl<'a> Run<'a> {
     fn new(options: &LoadOptions, plan: &'a Plan, report_progress: &'a (dyn Fn(Time, &str) + Sync)) -> Result<Self> {
         let (parameters, profile) = (build_parameters(options), options.profile.clone());
         Ok(Self {
-            faults: Faults::new(&plan.workload)?,
+            faults: Faults::new(&plan.workload),
             cluster: ModelCluster::new(&parameters, profile, plan.format_group_names(), options.is_checked),
             schedule: Schedule::new(plan).peekable(),
             recorder: TimelineRecorder::default(),
