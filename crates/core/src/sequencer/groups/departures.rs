@@ -26,8 +26,14 @@ pub(in crate::sequencer) const FIRST_STEP_COST: usize = 2048;
 const LATER_STEP_COST: usize = 512;
 /// The time between two later steps.
 pub(crate) const DEPARTURE_STEP_INTERVAL: Duration = Duration::from_millis(8);
-/// From this version, daemons that are removed in separate records share their steps.
+/// From this version, daemons that are removed in separate records share their steps, and so do disconnect records.
 const MERGED_DEPARTURE_VERSION: u8 = 9;
+/// Each daemon has one unordered disconnect record. The first steps of all of those add up to this cost.
+const TOTAL_FIRST_STEP_COST: usize = 4 * FIRST_STEP_COST;
+/// The estimated memberships in a shared departure, whose steps then take about 2 s.
+const MAX_SHARED_MEMBERSHIP_COUNT: usize = 128 << 10;
+/// Marks the `cause` of a departure that takes the connections of further records.
+const SHARED_FLAG: u8 = 0x80;
 
 /// Ended connections that share one view in each group.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +65,12 @@ impl Sequencer {
         ids.iter().for_each(|&id| self.end_connections((slot, id)..=(slot, id)));
         let keys = ids.iter().map(|&id| (slot, id)).collect();
         let mut departure = Departure { cause: cause as u8, keys };
-        self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
+        let mut max_cost = FIRST_STEP_COST;
+        if self.can_share_steps(&departure) {
+            max_cost = max_cost.min(TOTAL_FIRST_STEP_COST / self.all_daemons.count_slots().max(1) as usize);
+            departure.cause |= SHARED_FLAG;
+        }
+        self.run_departure_step(&mut departure, max_cost, false);
         departure.keys.retain(|key| self.connections.contains_key(key));
         if !departure.keys.is_empty() {
             self.emit_update(slot, DepartureUpdate::Incomplete(departure.keys.iter().map(|&(_, id)| id).collect()));
@@ -67,6 +78,19 @@ impl Sequencer {
         self.queue_if_incomplete(departure);
         ids.iter().for_each(|&id| self.emit_item(ORDERED_ITEM, &[id], Bytes::new(), DaemonSet::from_slot(slot)));
         Ok(())
+    }
+
+    /// Whether the remainder of a disconnect record may join the shared departure, in which a group has one view for the
+    /// connections of all daemons. A large record does not, because the names of the others would wait for it.
+    fn can_share_steps(&self, departure: &Departure) -> bool {
+        let group_counts = departure.keys.iter().map(|key| self.connections.get(key).map_or(0, BTreeSet::len));
+        let membership_count: usize = group_counts.sum();
+        let shared = self.departures.queue.iter().find(|queued| queued.cause == departure.cause | SHARED_FLAG);
+        let shared_count =
+            shared.map_or(0, |shared| shared.keys.len()) * membership_count / departure.keys.len().max(1);
+        self.get_settings().protocol_version >= MERGED_DEPARTURE_VERSION
+            && membership_count <= FIRST_STEP_COST
+            && shared_count <= MAX_SHARED_MEMBERSHIP_COUNT
     }
 
     /// Removes the daemons in `slots` from their group, and then their connections from all groups.
@@ -154,8 +178,11 @@ impl Sequencer {
     }
 
     fn queue_if_incomplete(&mut self, departure: Departure) {
-        if !departure.keys.is_empty() {
-            self.departures.queue.push_back(departure);
+        let is_shared = departure.cause & SHARED_FLAG != 0;
+        match self.departures.queue.iter_mut().find(|queued| is_shared && queued.cause == departure.cause) {
+            Some(shared) => shared.keys.extend(departure.keys),
+            None if departure.keys.is_empty() => {}
+            None => self.departures.queue.push_back(departure),
         }
     }
 
@@ -180,7 +207,12 @@ impl Sequencer {
             sorted_keys.extend(departure.keys.iter().rev());
             sorted_keys.sort_by_cached_key(|key| Reverse(self.connections.get(key).map_or(0, BTreeSet::len)));
         }
-        while let Some(&key) = sorted_keys.last().or(departure.keys.first()) {
+        // The first slot varies, or a steady supply of keys with low slots would starve the others.
+        let is_shared = departure.cause & SHARED_FLAG != 0;
+        let first_key = ((self.position % self.daemons.len().max(1) as u64) as Slot * Slot::from(is_shared), 0);
+        while let Some(&key) =
+            sorted_keys.last().or(departure.keys.range(first_key..).next()).or(departure.keys.first())
+        {
             match self.connections.get(&key).and_then(BTreeSet::first).cloned() {
                 None => {
                     sorted_keys.pop();
@@ -195,11 +227,13 @@ impl Sequencer {
 
     /// Returns the cost.
     fn remove_departed_members(&mut self, departure: &Departure, name: &str) -> usize {
-        let cause = ViewCause::try_from(departure.cause).expect("the cause was decoded before");
+        let cause = ViewCause::try_from(departure.cause & !SHARED_FLAG).expect("the cause was decoded before");
         self.safe.elections.leases.remove_members(name, cause, |key| departure.keys.contains(&key));
         self.remove_members(name, cause, |key| departure.keys.contains(&key))
     }
 }
 
+#[cfg(test)]
+mod sharing_tests;
 #[cfg(test)]
 mod tests;

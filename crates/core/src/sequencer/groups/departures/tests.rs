@@ -15,12 +15,12 @@ const GROUP_COUNT: usize = 20_000;
 const LARGE_ID: u64 = 1 << 40;
 const OBSERVER_ID: u64 = 2 << 40;
 
-fn admit_daemon(sequencer: &mut Sequencer, number: u64) -> Slot {
+pub(super) fn admit_daemon(sequencer: &mut Sequencer, number: u64) -> Slot {
     sequencer.admit_daemon(Identity::build_for_test(number));
     sequencer.find_slot(number).unwrap()
 }
 
-fn join_group(sequencer: &mut Sequencer, slot: Slot, connection_id: u64, name: &str) {
+pub(super) fn join_group(sequencer: &mut Sequencer, slot: Slot, connection_id: u64, name: &str) {
     let mut member = Vec::new();
     Member { connection_id, is_suspended: false, name: "client@daemon" }.write(&mut member);
     sequencer.join_group(slot, connection_id, &member, name);
@@ -38,7 +38,7 @@ fn build_sequencer() -> Sequencer {
 }
 
 /// Takes the new items, and returns the group and the cause of each view among them.
-fn take_views(sequencer: &mut Sequencer) -> Vec<(String, ViewCause)> {
+pub(super) fn take_views(sequencer: &mut Sequencer) -> Vec<(String, ViewCause)> {
     let mut views = Vec::new();
     for item in sequencer.effects.items.take_items().iterate_items(0) {
         let mut frame = Vec::new();
