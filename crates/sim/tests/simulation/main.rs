@@ -6,6 +6,7 @@ mod access_requirement;
 mod batch_intervals;
 mod broken_links;
 mod bursts;
+mod client_restarts;
 mod cluster_identity;
 mod copy_backlog;
 mod corrupt_messages;

@@ -221,3 +221,14 @@ impl Outcome {
 pub fn get_wait(sample: &Sample) -> Duration {
     Duration::from_nanos(sample.delivery_ns.expect("the message was delivered") - sample.send_ns)
 }
+
+/// Reloads every daemon with `protocol_version`, and waits until each has adopted that.
+pub fn raise_protocol_version(simulation: &mut Simulation, protocol_version: u8) {
+    let hosts = simulation.cluster.list_running_hosts();
+    for &host in &hosts {
+        simulation.cluster.reload_settings(host, |config| config.settings.protocol_version = protocol_version).unwrap();
+    }
+    simulation.wait_until("the protocol version is raised", SECOND, |cluster| {
+        hosts.iter().all(|&host| cluster.get_status(host).settings.protocol_version == protocol_version)
+    });
+}

@@ -253,6 +253,7 @@ impl Groups {
                 ViewCause::Join => self.daemon_count + changed_count,
                 _ => self.daemon_count.saturating_sub(changed_count),
             };
+            clients.set_daemon_count(self.daemon_count);
         }
         Ok(recipient_count)
     }
@@ -270,6 +271,9 @@ impl Groups {
         let (recipient_count, index) = (group.recipients.len(), group.membership.index);
         let changed_ids = locate_members(view.changed.0).map(|(id, _)| id);
         let local_ids: SmallVec<[_; 1]> = changed_ids.clone().filter(|&id| clients.is_local(id)).collect();
+        if local_ids.is_empty() && matches!(view.cause, ViewCause::Join | ViewCause::Leave) {
+            clients.record_foreign_change(group.membership.members.0.len() / view.changed.0.len().max(1));
+        }
         if view.cause == ViewCause::Join {
             self.memberships.extend(changed_ids.map(|id| (id, index)));
             for connection_id in local_ids {

@@ -13,6 +13,7 @@ use ordercast_wire::request::{Request, Service};
 use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
+use super::change_window::ChangeWindow;
 use super::delay_reporter::DelayReporter;
 use super::fair_share::{SendBufferUsage, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
@@ -52,6 +53,8 @@ pub enum JoinError {
 
 /// What a disconnect counts against the send buffer.
 const DISCONNECT_COST_BYTES: usize = 256;
+/// Up to this many unordered changes of an established connection do not wait for other connections.
+const MAX_EXEMPT_CHANGE_COUNT: u32 = 4;
 
 #[derive(Clone, Copy)]
 struct RequestHeader {
@@ -61,6 +64,8 @@ struct RequestHeader {
     awaits_replay: bool,
     /// The groups that it joins, or 1 for a leave.
     change_count: u16,
+    /// Those of them that count toward the [`ChangeWindow`].
+    limited_count: u16,
     cost_bytes: u32,
     charge: Option<Charge>,
     /// See [`estimate_work`].
@@ -73,7 +78,18 @@ impl RequestHeader {
     #[inline]
     fn new(record_type: RecordType, cost_bytes: usize, submitted_at: Time) -> Self {
         let (cost_bytes, is_safe, awaits_replay) = (cost_bytes as u32, false, false);
-        Self { record_type, is_safe, awaits_replay, change_count: 0, cost_bytes, charge: None, work: 0, submitted_at }
+        let (change_count, limited_count) = (0, 0);
+        Self {
+            record_type,
+            is_safe,
+            awaits_replay,
+            change_count,
+            limited_count,
+            cost_bytes,
+            charge: None,
+            work: 0,
+            submitted_at,
+        }
     }
 }
 
@@ -108,6 +124,8 @@ pub(crate) struct Connection {
     has_submitted: bool,
     /// Whether it has requested a join or a subscription.
     has_joined: bool,
+    /// Whether one of its requests has been ordered while no change remained. A new client's first joins precede that.
+    is_established: bool,
     /// Whether the requests with `awaits_replay` still wait.
     is_join_deferred: bool,
     /// How many of those have no position yet, if [sends have passed them](passed_join).
@@ -140,9 +158,13 @@ impl Connection {
         origin: &mut Origin,
         windows: &mut SharedWindows,
         connection_id: u64,
-        header: RequestHeader,
+        mut header: RequestHeader,
         parts: [&[u8]; 3],
     ) {
+        let max_exempt_count = if self.is_established { MAX_EXEMPT_CHANGE_COUNT } else { 0 };
+        if self.changes.as_ref().is_some_and(|changes| changes.count_changes() > max_exempt_count) {
+            header.limited_count = header.change_count;
+        }
         if self.held.is_empty() && self.admit_request(windows, connection_id, header) {
             self.submit_record(origin, header, parts);
         } else {
@@ -150,7 +172,7 @@ impl Connection {
         }
     }
 
-    /// Returns whether both windows admit the next request. If not, one of them later resumes the connection.
+    /// Returns whether all windows admit the next request. If not, one of them later resumes the connection.
     #[inline]
     fn admit_request(&mut self, windows: &mut SharedWindows, connection_id: u64, header: RequestHeader) -> bool {
         if header.awaits_replay && self.is_join_deferred {
@@ -161,8 +183,11 @@ impl Connection {
         if let Some(time) = self.paced_until {
             windows.paced_connections.insert((time, connection_id));
         }
-        let is_admitted = self.paced_until.is_none() && windows.groups.admit_request(header.charge, connection_id);
+        let is_admitted = self.paced_until.is_none()
+            && windows.changes.check_space(header.limited_count.into(), connection_id)
+            && windows.groups.admit_request(header.charge, connection_id);
         if is_admitted {
+            windows.changes.add_changes(header.limited_count.into());
             self.work_window.add_request(windows.now, header.work);
         }
         is_admitted
@@ -186,6 +211,7 @@ fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
 #[derive(Default)]
 struct SharedWindows {
     groups: GroupWindows,
+    changes: ChangeWindow,
     /// The connections with a `paced_until`, by that time.
     paced_connections: BTreeSet<(Time, u64)>,
     /// The time of the last poll.
@@ -351,6 +377,7 @@ impl ClientTable {
             withheld_count: 0,
             has_submitted: false,
             has_joined: false,
+            is_established: false,
             is_join_deferred: false,
             passed_record_count: 0,
             outcome_state: OutcomeState::Idle,
@@ -443,6 +470,16 @@ impl ClientTable {
         self.buffer_limit.add_request(cost_bytes);
         self.pending_request_count += 1;
         self.submit_delay_report_if_due();
+    }
+
+    pub fn set_daemon_count(&mut self, daemon_count: usize) {
+        self.windows.changes.set_daemon_count(daemon_count);
+    }
+
+    /// See [`ChangeWindow::record_foreign_change`].
+    #[inline]
+    pub fn record_foreign_change(&mut self, member_count: usize) {
+        self.windows.changes.record_foreign_change(member_count);
     }
 
     /// Notes that the oldest unordered request has waited for `delay`.
@@ -588,6 +625,7 @@ impl ClientTable {
             connection.changes.as_mut().expect("the request is a change").remove_oldest_change();
             connection.changes.take_if(|changes| changes.count_changes() == 0);
         }
+        connection.is_established |= request.cost_bytes > 0 && connection.changes.is_none();
         if request.record_type != RecordType::Leave {
             self.pending_join_count -= usize::from(request.change_count);
         }
@@ -611,6 +649,12 @@ impl ClientTable {
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
             self.waiting_disconnects.push_back((connection_id, cause));
             self.submit_disconnects_if_due();
+        }
+        if request.limited_count > 0 {
+            self.windows.changes.confirm_changes(request.limited_count.into());
+            while let Some(waiting_id) = self.windows.changes.take_waiting_id() {
+                self.submit_held_requests(waiting_id);
+            }
         }
         if let Some(charge) = request.charge.and_then(|charge| self.windows.groups.confirm_charge(charge)) {
             self.release_charge(charge);

@@ -144,18 +144,18 @@ impl GroupWindows {
     pub fn release_charge(&mut self, charge: Charge) {
         let window = self.windows.get_mut(&charge.window_key).expect("a window exists while it has a charge");
         window.delivery_count -= charge.delivery_count.get();
-        // The first waiting connection charges the window again.
-        if window.delivery_count == 0 && window.waiting_ids.is_empty() {
-            self.windows.remove(&charge.window_key);
-            if self.windows.is_empty() {
-                self.windows.shrink_to(RETAINED_WINDOW_COUNT);
-            }
-        }
     }
 
     /// Returns the connection that has waited longest for the window of `charge`, unless that is full.
     pub fn take_waiting_id(&mut self, charge: Charge) -> Option<u64> {
         let window = self.windows.get_mut(&charge.window_key)?;
-        if window.delivery_count < WINDOW_DELIVERY_COUNT { window.waiting_ids.pop_front() } else { None }
+        let waiting_id = (window.delivery_count < WINDOW_DELIVERY_COUNT).then(|| window.waiting_ids.pop_front())?;
+        if waiting_id.is_none() && window.delivery_count == 0 {
+            self.windows.remove(&charge.window_key);
+            if self.windows.is_empty() {
+                self.windows.shrink_to(RETAINED_WINDOW_COUNT);
+            }
+        }
+        waiting_id
     }
 }

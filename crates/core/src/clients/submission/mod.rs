@@ -1,5 +1,6 @@
 //! The start of a message's path: it admits the local clients' requests, and holds them as records until they are ordered.
 
+mod change_window;
 mod clients;
 mod delay_reporter;
 mod fair_share;

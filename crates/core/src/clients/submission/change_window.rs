@@ -1,0 +1,127 @@
+//! Limits the joins and leaves that all daemons together have in the ordering. See `journal/bug-3302-restart-of-many-clients.md`.
+//!
+//! Every replica applies every change, and a change costs as much as several messages. When clients restart on all hosts at
+//! once, the windows of single groups and daemons add up to a stall of all messages. So each daemon starts with its share of
+//! [`CLUSTER_CHANGE_COUNT`], and in each round trip adapts that to the other daemons' changes, of which its views are a sample.
+
+use std::collections::VecDeque;
+
+/// The changes of all daemons in one round trip. A replica applies them in about 4 ms.
+const CLUSTER_CHANGE_COUNT: usize = 1024;
+/// The window grows by at most this factor in a round trip, because every other daemon's can grow at the same time.
+const MAX_GROWTH_FACTOR: usize = 2;
+/// Above this, only the windows of the groups limit a daemon.
+const MAX_CHANGE_COUNT: usize = 4 * CLUSTER_CHANGE_COUNT;
+
+/// Whenever a connection waits, the window is full.
+#[derive(Default)]
+pub(super) struct ChangeWindow {
+    daemon_count: usize,
+    /// The limit, unless that is below this daemon's share.
+    grown_count: usize,
+    unordered_count: usize,
+    /// The changes whose confirmations end the present round trip.
+    remaining_count: usize,
+    /// The estimated changes of other daemons in that round trip.
+    foreign_count: usize,
+    /// The connections whose next request needs this window, each at most once.
+    waiting_ids: VecDeque<u64>,
+}
+
+impl ChangeWindow {
+    fn get_limit(&self) -> usize {
+        self.grown_count.max(CLUSTER_CHANGE_COUNT / self.daemon_count.max(1)).max(1)
+    }
+
+    pub fn set_daemon_count(&mut self, daemon_count: usize) {
+        self.daemon_count = daemon_count;
+    }
+
+    /// Notes the view of another daemon's join or leave. Only about `member_count` daemons get it, so it also stands for the
+    /// changes of groups without a local member.
+    #[inline]
+    pub fn record_foreign_change(&mut self, member_count: usize) {
+        self.foreign_count = self.foreign_count.saturating_add((self.daemon_count / member_count.max(1)).max(1));
+    }
+
+    /// Returns whether a request with `change_count` changes can be submitted. If not, [`Self::take_waiting_id`] later
+    /// returns `connection_id`.
+    #[inline]
+    pub fn check_space(&mut self, change_count: usize, connection_id: u64) -> bool {
+        let has_space = change_count == 0 || self.unordered_count < self.get_limit();
+        if !has_space {
+            self.waiting_ids.push_back(connection_id);
+        }
+        has_space
+    }
+
+    #[inline]
+    pub fn add_changes(&mut self, change_count: usize) {
+        if self.unordered_count == 0 {
+            (self.remaining_count, self.foreign_count) = (change_count, 0);
+        }
+        self.unordered_count += change_count;
+    }
+
+    /// The caller then admits each result of [`Self::take_waiting_id`].
+    pub fn confirm_changes(&mut self, change_count: usize) {
+        self.unordered_count -= change_count;
+        self.remaining_count = self.remaining_count.saturating_sub(change_count);
+        if self.waiting_ids.is_empty() {
+            self.grown_count *= usize::from(self.unordered_count > 0);
+            self.waiting_ids.shrink_to_fit();
+        }
+        if self.remaining_count == 0 {
+            let foreign_count = std::mem::take(&mut self.foreign_count).max(CLUSTER_CHANGE_COUNT / MAX_GROWTH_FACTOR);
+            if !self.waiting_ids.is_empty() {
+                self.grown_count = (self.get_limit() * CLUSTER_CHANGE_COUNT / foreign_count).min(MAX_CHANGE_COUNT);
+            }
+            self.remaining_count = self.unordered_count.max(self.get_limit());
+        }
+    }
+
+    /// Returns the connection that has waited longest, unless the window is full.
+    pub fn take_waiting_id(&mut self) -> Option<u64> {
+        if self.unordered_count < self.get_limit() { self.waiting_ids.pop_front() } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the changes that each of 6 round trips admits for waiting connections. In each, every one of
+    /// `other_daemon_count` daemons has as many, in groups of 100 members.
+    fn count_admissions(other_daemon_count: usize) -> Vec<usize> {
+        let mut window = ChangeWindow::default();
+        window.set_daemon_count(400);
+        let admit_change =
+            |window: &mut ChangeWindow| window.check_space(1, 0).then(|| window.add_changes(1)).is_some();
+        let mut admitted_count = (0..10_000).filter(|_| admit_change(&mut window)).count();
+        let run_round_trip = |_| {
+            let change_count = std::mem::take(&mut admitted_count);
+            (0..change_count * other_daemon_count / 4).for_each(|_| window.record_foreign_change(100));
+            for _ in 0..change_count {
+                window.confirm_changes(1);
+                while window.take_waiting_id().is_some() {
+                    admitted_count += usize::from(admit_change(&mut window));
+                }
+            }
+            change_count
+        };
+        (0..6).map(run_round_trip).collect()
+    }
+
+    #[test]
+    fn window_of_the_only_joining_daemon_doubles_in_each_round_trip() {
+        assert_eq!(count_admissions(0), [2, 4, 8, 16, 32, 64]);
+    }
+
+    #[test]
+    fn windows_of_many_joining_daemons_add_up_to_the_limit_of_the_cluster() {
+        for daemon_count in [100, 400] {
+            let total_count = daemon_count * count_admissions(daemon_count - 1)[5];
+            assert!((700..=1100).contains(&total_count), "{total_count} changes of {daemon_count} daemons");
+        }
+    }
+}
