@@ -279,6 +279,8 @@ pub(crate) enum ControlRecord {
     ExpediteRounds,
     /// The daemon holds every unreleased safe payload up to this id. It needs protocol version 9.
     AcknowledgePayloads(Slot, u64),
+    /// These followers may have failed. Their leaves and the followers that they feed move, and they keep their role.
+    RelieveFollowers(Vec<Attachment>),
 }
 
 impl ControlRecord {

@@ -58,6 +58,9 @@ impl Timeouts {
     pub const IDLE_SILENCE: Timeout = Timeout::from_millis(50);
     /// How long a follower leaves data unanswered before its feeder sends heartbeats.
     pub const FEED_HEARTBEAT_DELAY: Timeout = Timeout::from_millis(33);
+    /// The silence after which a follower's leaves and feeds move, unless its suspension is due within the lead.
+    pub const RELIEF_SILENCE: Timeout = Timeout::from_millis(60);
+    pub const MIN_RELIEF_LEAD: Timeout = Timeout::from_millis(50);
     /// How long bursts can go on after a busy ring or a late acknowledgement, and after the token last listed a learner.
     pub const BACKLOG_BURSTS: Timeout = Timeout::from_millis(3000);
     pub const LEARNER_BURSTS: Timeout = Timeout::from_millis(200);

@@ -468,7 +468,8 @@ impl Upstream {
         );
         let is_link_busy = self.leaf_detector.is_link_busy(context);
         requests.merge(self.feeds.assess_followers(context, &self.replicated.sequencer, conditions, is_link_busy));
-        for record in self.feeds.list_failures(context, &self.replicated.sequencer, conditions) {
+        let failures = self.feeds.list_failures(context, &self.replicated.sequencer, conditions);
+        for record in failures.into_iter().chain(self.feeds.build_relief(&self.replicated.sequencer)) {
             self.control_records.queue_request(record);
         }
         requests

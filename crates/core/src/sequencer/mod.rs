@@ -315,6 +315,7 @@ impl Sequencer {
             }
             ControlRecord::AddFollowers(attachments) => self.add_followers(&attachments),
             ControlRecord::SetWeakFollowers(slots) => self.set_weak_followers(slots),
+            ControlRecord::RelieveFollowers(attachments) => self.relieve_followers(&attachments),
             ControlRecord::RingChange(change) => self.change_ring(change),
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),

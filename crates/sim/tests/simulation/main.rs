@@ -15,6 +15,7 @@ mod datagram_limits;
 mod demotion_budget;
 mod direct_acknowledgements;
 mod divergence;
+mod early_relief;
 mod failover;
 mod floods;
 mod follower_faults;

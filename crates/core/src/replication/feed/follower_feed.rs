@@ -14,7 +14,7 @@ use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
 use crate::format::messages::load::Load;
-use crate::format::record::StateChange;
+use crate::format::record::{Attachment, StateChange};
 use crate::format::status::{DemotionReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
 use crate::ring::{Ring, RingConditions, compute_jitter_margin};
@@ -35,6 +35,8 @@ pub(super) struct FollowerFeed {
     peak_delay: PeakDelay,
     silence_history: SilenceHistory,
     jitter_margin: Duration,
+    /// Whether the last assessment has found a silence that is well below its limit, but unusual.
+    needs_relief: bool,
     /// The last entry that the follower has or is being sent. `None` until it has stated that.
     sent_seq: Option<u64>,
     /// Whether the next entry has left this replica's log.
@@ -68,6 +70,7 @@ impl FollowerFeed {
             peak_delay: PeakDelay::default(),
             silence_history: SilenceHistory::default(),
             jitter_margin: Duration::ZERO,
+            needs_relief: false,
             sent_seq: None,
             is_entry_missing: false,
             sent_epoch: 0,
@@ -199,6 +202,16 @@ impl FollowerFeed {
         silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now)))
     }
 
+    /// How long the follower has sent nothing although it had data, while other daemons have answered this feeder.
+    fn measure_sole_silence(&self, context: &Context) -> Duration {
+        let since = self.channel.sender.get_unanswered_since().zip(self.channel.heard_at);
+        since.map_or(Duration::ZERO, |(since, heard_at)| context.measure_contact_time(since.max(heard_at)))
+    }
+
+    pub fn find_relief(&self, sequencer: &Sequencer) -> Option<Attachment> {
+        (self.needs_relief && sequencer.can_relieve_follower(self.slot)).then(|| sequencer.get_attachment(self.slot))
+    }
+
     fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
         self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
     }
@@ -242,6 +255,8 @@ impl FollowerFeed {
             self.jitter_margin = compute_jitter_margin(context, round_trip, load.get_mean_peak_delay());
         }
         let silence_limit = limit.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + self.jitter_margin);
+        self.needs_relief = silence + context.get_duration(Timeouts::MIN_RELIEF_LEAD) < silence_limit
+            && self.measure_sole_silence(context) > context.get_duration(Timeouts::RELIEF_SILENCE).max(limit / 2);
         // A report answers a status, which a stalled feed does not deliver.
         let report_age = self.get_age(context, self.reported_at);
         let is_stalled = self.reported_at.is_some()

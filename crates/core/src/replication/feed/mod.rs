@@ -266,6 +266,12 @@ impl Feeds {
         failures.chunk_by(|first, second| first.0 == second.0).map(build_record).collect()
     }
 
+    /// Returns the record that moves the daemons of silent followers. Call it after [`Self::assess_followers`].
+    pub fn build_relief(&self, sequencer: &Sequencer) -> Option<ControlRecord> {
+        let attachments = Vec::from_iter(self.feeds.iter().filter_map(|feed| feed.find_relief(sequencer)));
+        (!attachments.is_empty()).then_some(ControlRecord::RelieveFollowers(attachments))
+    }
+
     pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
         self.feeds.iter().map(|feed| feed.measure_load(context, conditions)).fold(Load::default(), Load::merge)
     }

@@ -14,6 +14,8 @@ use crate::sequencer::{Daemon, Sequencer, Spread};
 /// the log. See `journal/replicas.md`.
 const FEEDS_PER_MEMBER: usize = 4;
 const MAX_FAILED_FEEDER_COUNT: usize = 16;
+/// The first version with [`ControlRecord::RelieveFollowers`](crate::format::record::ControlRecord::RelieveFollowers).
+pub(super) const RELIEF_VERSION: u8 = 9;
 
 /// The channel on which a follower gets the committed log, and submits its records.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,35 @@ impl Sequencer {
         self.update_topology();
     }
 
+    /// Whether a relief of the follower in `slot` would move a daemon. Half of the followers must remain to take those.
+    pub fn can_relieve_follower(&self, slot: Slot) -> bool {
+        let Replicas { followers, weak_followers, .. } = &self.replicas;
+        let is_dependent = |(other_slot, daemon): (Slot, &Daemon)| match daemon.feed {
+            Some(feed) => feed.feeder == self.get_daemon(slot).identity.incarnation,
+            None => other_slot != slot && daemon.upstream_slot == slot,
+        };
+        self.get_settings().protocol_version >= RELIEF_VERSION
+            && followers.contains(slot)
+            && 2 * (weak_followers.count_slots() + 1) <= followers.count_slots()
+            && self.iterate_daemons().any(is_dependent)
+    }
+
+    /// A needless move costs only a catch-up, so it can come long before the suspension. The moved daemons then catch up,
+    /// and show their own silence, while that of the follower is still measured. See `journal/early-relief.md`.
+    pub(in crate::sequencer) fn relieve_followers(&mut self, attachments: &[Attachment]) {
+        let mut slots = DaemonSet::default();
+        for &attachment @ Attachment { slot, .. } in attachments {
+            if self.is_current(attachment) && self.can_relieve_follower(slot) {
+                self.replicas.weak_followers.insert(slot);
+                slots.insert(slot);
+            }
+        }
+        if !slots.is_empty() {
+            self.assign_feeders(false, &slots);
+            self.move_leaves(true).into_iter().for_each(|slot| self.get_daemon_mut(slot).is_suspect = true);
+        }
+    }
+
     /// Makes the daemon in `slot` its own upstream, unless it is a replica already.
     pub(in crate::sequencer) fn begin_replication(&mut self, slot: Slot) {
         if !self.replicas.all.contains(slot) {
@@ -119,13 +150,14 @@ impl Sequencer {
     /// Gives every follower a feeder and every leaf an upstream, if the followers have changed.
     pub(in crate::sequencer) fn update_topology(&mut self) {
         if self.is_topology_stale {
-            self.assign_feeders(false);
+            self.assign_feeders(false, &DaemonSet::default());
             self.balance_leaves();
         }
     }
 
-    /// Keeps each feed whose feeder still qualifies. A new epoch may also move a feed from one member to another.
-    pub(in crate::sequencer) fn assign_feeders(&mut self, is_new_epoch: bool) {
+    /// Keeps each feed whose feeder still qualifies, and is not in `silent_followers`. A new epoch may also move a feed from
+    /// one member to another.
+    pub(in crate::sequencer) fn assign_feeders(&mut self, is_new_epoch: bool, silent_followers: &DaemonSet) {
         self.replicas.weak_followers.retain_all(&self.replicas.followers);
         let weak_followers = self.replicas.weak_followers.clone();
         let followers = Vec::from_iter(self.replicas.followers.iterate_slots());
@@ -148,6 +180,8 @@ impl Sequencer {
         let mut orphans = DaemonSet::default();
         for slot in others {
             let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
+            let has_silent_feeder = feeder.is_some_and(|feeder| silent_followers.contains(feeder));
+            let feeder = feeder.filter(|_| !has_silent_feeder);
             if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
                 continue;
             }
@@ -196,18 +230,19 @@ impl Sequencer {
             if is_orphan {
                 orphans.insert(slot);
             }
-            self.set_feeder(slot, feeder);
+            self.set_feeder(slot, feeder, has_silent_feeder);
         }
         self.publish_replicas();
     }
 
-    fn set_feeder(&mut self, slot: Slot, feeder: u64) {
+    fn set_feeder(&mut self, slot: Slot, feeder: u64, had_silent_feeder: bool) {
         if self.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder) {
             return;
         }
         self.attachment_count += 1;
         let previous_feeder = self.get_daemon(slot).feed.map(|feed| self.find_slot(feed.feeder));
-        let is_suspect = previous_feeder.flatten().is_some_and(|previous| self.suspended_daemons.contains(previous));
+        let is_suspect = had_silent_feeder
+            || previous_feeder.flatten().is_some_and(|previous| self.suspended_daemons.contains(previous));
         let feed = Feed { feeder, number: self.attachment_count, is_suspect };
         self.get_daemon_mut(slot).feed = Some(feed);
     }

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
+use super::replicas::RELIEF_VERSION;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::item::{ClusterItem, RingState};
 use crate::format::record::{RingChange, StateChange};
@@ -195,7 +196,7 @@ impl Sequencer {
                 self.begin_replication(slot);
             }
         }
-        self.assign_feeders(true);
+        self.assign_feeders(true, &DaemonSet::default());
         for slot in self.balance_leaves() {
             self.get_daemon_mut(slot).is_suspect =
                 change.reason == ReformationReason::TokenTimeout || demoted.contains(slot);
@@ -217,7 +218,14 @@ impl Sequencer {
 
     /// Returns the leaves that have a new upstream.
     pub(in crate::sequencer) fn balance_leaves(&mut self) -> Vec<Slot> {
+        self.move_leaves(self.get_settings().protocol_version >= RELIEF_VERSION && self.safe.is_awaiting_change())
+    }
+
+    /// With `is_during_fault`, the loss of an upstream moves no other upstream's leaves. Safe messages would wait for their
+    /// catch-up, or for a second measurement of their silence.
+    pub(super) fn move_leaves(&mut self, is_during_fault: bool) -> Vec<Slot> {
         let (mut upstreams, mut unassigned) = self.list_upstreams();
+        let keeps_leaves = is_during_fault && !unassigned.is_empty() && !self.are_members_upstreams();
         let leaf_count = unassigned.len() + upstreams.iter().map(|upstream| upstream.leaves.len()).sum::<usize>();
         // A suspended leaf stays, because a move would restart its catch-up.
         let mut host_indexes = hashbrown::HashMap::new();
@@ -241,7 +249,7 @@ impl Sequencer {
         let max_share = upstreams.iter().map(|upstream| upstream.max_kept_count).max().unwrap_or(0);
         let is_nearly_even = !self.replicas.followers.is_empty()
             && (self.has_client_groups() || excess_counts.sum::<usize>() <= max_share);
-        for upstream in &mut upstreams {
+        for upstream in upstreams.iter_mut().filter(|_| !keeps_leaves) {
             // The first to move are those whose domain has another upstream. The last is the one for which safe messages
             // wait longest: it may have failed, and a move would restart the measurement of its silence.
             upstream.leaves.sort_by_key(|&slot| {
