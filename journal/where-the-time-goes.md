@@ -258,3 +258,7 @@ A host with one core of steal time had 7 to 11 ms more before its socket, and 3 
 ## Offers and early demotions on 100 hosts
 
 **Question.** Do the offers of safe payloads shorten the round's tail on real hosts, where a part of the queue is in the tunnel? How often would the early demotion remove a follower that recovers by itself? The host model was fitted to neither. Good hosts have few late followers, so some runs take 60% of both cores of eight hosts, for 5 s each.
+
+## The merged changes on 400 hosts
+
+**Question.** Do the budget, the offers and the held admissions shorten the tail at the full size, against 19671fec on the same hosts? Does every resuming client of a zone or of a quarter get its messages, and how long do the others wait? The tail is the worst of 400 hosts, and the load of a mass restart grows with their number.
