@@ -92,7 +92,7 @@ fn restarted_zone_gets_followers_and_then_its_members_in_one_reformation() {
 
 #[test]
 fn respread_waits_only_briefly_for_a_learner_that_never_becomes_a_follower() {
-    let mut simulation = Simulation::new(build_parameters(13, 5, 9, 9));
+    let mut simulation = Simulation::new(build_parameters(13, 5, 13, 9));
     for (host, zone) in "aaaaaabbbbbbc".chars().enumerate() {
         simulation.cluster.get_config_mut(host).failure_domain = zone.into();
     }
@@ -100,6 +100,8 @@ fn respread_waits_only_briefly_for_a_learner_that_never_becomes_a_follower() {
     simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_inbound(&[12], Filter::All, delay)]));
     simulation.start_cluster(12);
     let mut loaded = LoadedCluster::load_simulation(simulation, build_light_workload(12));
+    // Without that host, the generation orders the first join only after a lease.
+    loaded.simulation.run_for(2 * SECOND);
     loaded.simulation.cluster.start_daemon(12);
     let is_member = |cluster: &Cluster| cluster.list_ring_members().contains(&12);
     loaded.simulation.wait_until("the ring survives each zone", 7 * SECOND, is_member);
