@@ -17,7 +17,7 @@
 
 That test had little margin with either version: its replay took over 20 s with 3 of 12 seeds before the fix, and 4 of 12 after it. [Bug 2471](bug-2471-history-reads-under-loss.md) was the cause.
 
-**What remains.** In the seed 7300005270, two daemons each had two replays that were still advancing 28 s after the last fault, and one client's sends waited behind its replay. All daemons together had sent about 2 GB.
-The likely causes are that a daemon's replays share 32 MiB/s, and that a paused one reads a round again. That was not measured. The seed passed after the changes to the history's memory, verdicts and copies, failed again after later ones, and passes since the fix of bug 4364. Sends still wait behind a replay: `open_bugs::request_during_a_replay_is_ordered_like_any_other` is the expected failure.
+**Second part.** In the seed 7300005270, two daemons each had two replays that were still advancing 28 s after the last fault, and one client's sends waited behind its replay. All daemons together had sent about 2 GB.
+The likely causes are that a daemon's replays share 32 MiB/s, and that a paused one reads a round again. That was not measured. The seed passed after the changes to the history's memory, verdicts and copies, failed again after later ones, and passes since the fix of bug 4364. Sends [no longer wait for a replay](replay-handover.md), which `refills::request_behind_a_slow_replay_is_ordered_at_once` and `seeds::request_during_a_replay_is_ordered_like_any_other` test.
 
 **Test.** `slow_links::replay_on_a_long_path_has_several_pages_in_flight` fails without the fix, and detects the mutation `serial-replay-reads`.

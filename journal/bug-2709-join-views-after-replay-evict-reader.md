@@ -1,4 +1,4 @@
-# 2709: the join views that follow a replay disconnect their reader (open)
+# 2709: the join views that follow a replay disconnect their reader
 
 **Found by** an independent test of the libraries (a model), with real daemons.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Join views are exempt from the allowed lag, but `receive_queue.rs` counts a view that waits behind a replay at once, and grants its credit only when it is released.
 
-**Proposed fix,** not applied. Grant the credit when the view is held. A trial build that left the held bytes out of the check passed twice.
+**Fix.** Held events [no longer count as unread](replay-handover.md), and their release has the reader's pace. So the views need no credit.
 
-**Test.** `tests/open_bugs/bug_2709_join_views_after_replay_evict_reader.py` is an expected failure.
+**Test.** `held_events_do_not_make_a_reader_exceed_its_limit` in the daemon, and `refills::join_views_follow_the_pace_of_their_reader`.

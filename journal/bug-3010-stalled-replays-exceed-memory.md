@@ -1,4 +1,4 @@
-# 3010: no limit counts the memory of a stalled replay's targets (open)
+# 3010: no limit counts the memory of a stalled replay's targets
 
 **Found by** an independent test at the system's limits (a model), with real daemons.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A replay has three copies of its groups and prefixes, also of refused ones: in the subscriber, the history's filter and its matcher. The send buffer counts the request only until it is ordered.
 
-**Proposed fix,** not attempted. Charge them to the receive budget, and free the history's copies while the replay is paused.
+**Fix.** An estimate of all copies counts against `receive_budget_bytes`, like the [queues of the replay](replay-handover.md). In the same run the daemon has 472 MiB, and disconnects about 1,200 of the stalled readers. The others end after `history_ms`.
 
-**Test.** `tests/open_bugs/bug_3010_stalled_replays_exceed_memory.py` is an expected failure.
+**Test.** `refills::targets_of_a_stalled_replay_count_against_the_budget`.

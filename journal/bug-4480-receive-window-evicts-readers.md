@@ -1,4 +1,4 @@
-# 4480, 4481, 4482, 4483, 4484: a client that waits at its receive window gets `slow_reader` or an error (open)
+# 4480, 4481, 4482, 4483, 4484: a client that waits at its receive window gets `slow_reader` or an error (4483 and 4484 are open)
 
 **Found by** an independent test of the [receive window](receive-window.md) (a model), with the Python library on the socket transport.
 
@@ -17,4 +17,7 @@
 - 4480, 4483: the window is suspended only above half a limit of the client's own deferred messages. Those that a replay holds do not count, and others' messages can reach the limit first.
 - 4484: each connection gets a whole window, although the library still holds the events of the previous one.
 
-**Tests.** `tests/open_bugs/` has expected failures for 4480, 4481 and 4482. 4483 and 4484 have none.
+**Fix** of 4480, 4481 and 4482. [No request waits for a replay, and the events behind one are not unread](replay-handover.md).
+In 4480 the client's own messages now wait in the pool or the history, so it gets no error at all unless it receives nothing for `history_ms`. Letting them suspend the window was rejected: a worker that does receive, and answers into its own group, would get `ReceiveBufferFull` in a long replay.
+
+**Tests.** `held_events_do_not_make_a_reader_exceed_its_limit` covers the cause of all three, and `test_worker_with_a_limit_below_one_message_keeps_its_connection` is 4482. 4483 and 4484 have none.

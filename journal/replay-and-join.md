@@ -1,5 +1,7 @@
 # From a replay to the live events
 
+The rule below now applies only to a SUBSCRIBE with a prefix, and no request waits for it. [The live events behind a replay](replay-handover.md) has the reasons.
+
 ## Problem
 
 A resuming client needs the messages from its cursor to its join, and then the live events, with no gap or overlap. The replay runs at the reader's pace, so the live events wait meanwhile, and they count against the reader's limit.

@@ -36,9 +36,22 @@ A kept position leaves its queue in one statement, together with its message. A 
 A frame that exceeds the rest of the reader's limit waits until nothing is unread. Otherwise the PROGRESS beside it would make two events, and only one may exceed the limit.
 One poll releases to no further replay after 512 KiB, because a pool of small frames would otherwise stall the daemon for longer than `suspicion_timeout`.
 
+## Sends after an overload
+
+A prefix can select more than its host receives. The evicted worker resumes, and its first send would order the SUBSCRIBE and repeat the overload. So for `history_ms` after such an eviction, sends pass a SUBSCRIBE of only prefixes.
+A `Refusal` record completes that request first, because confirmations and outcomes count a prefix of the requests. Its later records are all marked as not the last, so they count as none, and the daemon counts them to find the join.
+A new record for this would need protocol version 9. These two exist in version 8.
+
 ## Costs
 
 - A client is a member from the start of its replay. Others can see it in a view long before it reads their messages.
 - PROGRESS without `is_replaying` means current as of the join. A stop treats the connection as replaying until both queues are empty.
+- Views stay frames, and each replay has its own copy. Many replays in groups whose members all join at once can therefore still reach the receive budget.
 - A stalled replay can hold the whole pool for `history_ms`. A reader that is slower than its groups is disconnected only when a kept position expires.
 - A refill needs a complete span of the history, so a lost message of another group can disconnect a reader that is above its share.
+
+## What the tests have found
+
+- With 400 real readers, the first version still lost 180: see [3001](bug-3001-replays-evict-fast-readers.md).
+- The history seed 5102 showed `OmittedHistory`. A daemon's replays from the oldest position share one search, whose result lay after a loss and beyond the join of one of them. That replay then had no message, although its own span ended before the loss. It now gets its own search.
+- The simulator's clients counted as flushing at all times, so no SUBSCRIBE was ever deferred. They now do not flush after that request.

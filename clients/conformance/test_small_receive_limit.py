@@ -1,14 +1,12 @@
-"""A resuming client whose receive limit is below the size of one message."""
+"""A resuming client whose receive limit is below the size of one message: bugs 4260 and 4482."""
 
 import pytest
 
-from support import ClientError
 from test_resumption import open_resuming_client, send_messages
 
-pytestmark = pytest.mark.requires("resumption", "shared_memory")
+pytestmark = pytest.mark.requires("resumption")
 
 
-@pytest.mark.xfail(raises=(AssertionError, ClientError), reason="bug 4260: one unread message counts as over the limit")
 def test_worker_with_a_limit_below_one_message_keeps_its_connection(start_cluster, connect_client):
     (socket_path,) = start_cluster().socket_paths
     send_messages(socket_path, [(["jobs"], bytes(1 << 20))] * 6)

@@ -44,10 +44,6 @@ def read_status(index):
         return {}
 
 
-def read_metrics(index):
-    return query_daemon(get_socket_path(index), "metrics")
-
-
 def list_ring_members(index):
     return [int(name[1:]) for name in wait_until("a ring", lambda: read_status(index).get("ring"))]
 
@@ -154,10 +150,6 @@ class Cluster:
         for sources, destinations in [(inside, outside), (outside, inside)]:
             lines.append(f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }} {condition} drop")
         run_command("nft", "--file", "-", input_text="\n".join([*lines, "}", "}\n"]))
-
-    def read_peak_memory_mib(self, index):
-        lines = Path(f"/proc/{self.processes[index].pid}/status").read_text().splitlines()
-        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
 
 
 def limit_uplinks(indexes, rate, queue):

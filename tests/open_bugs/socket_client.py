@@ -4,7 +4,6 @@ import json
 import select
 import socket
 import struct
-import threading
 import time
 
 from harness import SetupError
@@ -68,10 +67,6 @@ def discard_input(streams):
         for descriptor, _ in poller.poll():
             if not streams_by_descriptor[descriptor].recv_into(buffer):
                 poller.unregister(streams_by_descriptor.pop(descriptor))
-
-
-def discard_input_in_thread(streams):
-    threading.Thread(target=discard_input, args=(streams,), daemon=True).start()
 
 
 class Client:

@@ -17,6 +17,11 @@ impl Simulation {
         // Daemons take some time to notice that the last fault has ended their generation.
         let sender = self.order_probes("probe").or_else(|| self.order_probes("second-probe"));
         let sender = sender.expect("P10.4: clients were disconnected twice after the cluster had formed");
+        // A refill can disconnect its client, whose views must precede the final message.
+        self.wait_until("every replay has ended", timeout, |cluster| {
+            cluster.clients.connections.iter().all(|client| !client.is_open || client.subscriber.held_bytes == 0)
+                && cluster.iterate_nodes().all(|node| node.get_counters().send_buffer_bytes == 0)
+        });
         let get_address = |index: usize| self.cluster.clients.connections[index].direct_address.clone();
         let addresses = Vec::from_iter(self.list_open_connections().into_iter().map(get_address));
         for addresses in Vec::from_iter(addresses.iter().map(String::as_str)).chunks(MAX_GROUPS_PER_SEND) {

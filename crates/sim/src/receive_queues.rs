@@ -26,6 +26,10 @@ impl Clients {
 }
 
 impl Cluster {
+    pub fn count_unread_bytes(&self, index: ConnectionIndex) -> usize {
+        self.clients.connections[index].subscriber.count_unread_bytes(self.now)
+    }
+
     /// Disconnects the slow readers of `host`, and then those with the most events until the rest fits the budget.
     /// `elapsed` is the time since the last call.
     pub(crate) fn enforce_receive_limits(&mut self, host: HostIndex, elapsed: Duration) {

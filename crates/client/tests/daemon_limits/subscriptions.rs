@@ -180,19 +180,42 @@ fn replay_far_above_the_receive_limit_waits_for_its_reader_and_meets_the_live_ev
     assert!(events[1..].iter().map(|event| event.split_once(' ').unwrap().1.parse::<usize>().unwrap()).eq(0..1101));
 }
 
-#[test]
-fn reader_that_stalls_in_its_replay_is_disconnected_for_the_held_events_without_a_gap() {
-    let daemon = TestDaemon::start("");
+/// Returns a reader that has stalled after the first of 1,000 replayed messages, with 24 MB of live ones behind those.
+fn stall_replay(extra_config: &str) -> (TestDaemon, Session) {
+    let daemon = TestDaemon::start(&format!("limits.receive_budget_bytes = {}\n{extra_config}", 16 << 20));
     let (cursor, mut sender) = fill_history(&daemon, 1000, 4000);
     let mut reader = Session::read_welcome(write_hello(&daemon, CAPABILITIES, 256 << 10), CAPABILITIES);
     reader.subscribe_targets(Start::After(cursor), &[Target::Group("g")]);
     assert_eq!(reader.read_events(1), ["replayed 0"]);
     reader.send_message("other", "joined");
     assert_eq!(sender.read_events(1), ["message joined"]);
-    send_numbers(&mut sender, 1000..1100, 4000);
-    wait_until(|| get_counter(&daemon, "clients", "slow_reader_count") == 1);
+    (1000..7000).step_by(100).for_each(|number| send_numbers(&mut sender, number..number + 100, 4000));
+    assert_eq!(get_counter(&daemon, "clients", "slow_reader_count"), 0);
+    (daemon, reader)
+}
+
+fn list_expected_events(replayed_count: usize) -> Vec<String> {
+    let replayed = (1..replayed_count).map(|number| format!("replayed {number}"));
+    let gap = (replayed_count < 1000).then(|| "history_unavailable expired".to_owned());
+    let live = (1000..7000).map(|number| format!("message {number}"));
+    replayed.chain(gap).chain(["join g".to_owned()]).chain(live).collect()
+}
+
+#[test]
+fn reader_that_stalls_in_its_replay_gets_live_events_beyond_the_receive_budget() {
+    let (daemon, mut reader) = stall_replay("");
+    let expected_events = list_expected_events(1000);
+    assert!(reader.read_events(expected_events.len()) == expected_events);
+    wait_until(|| get_counter(&daemon, "clients", "receive_memory_bytes") < 64 << 10);
+}
+
+#[test]
+fn reader_that_stalls_beyond_the_pool_and_the_history_is_disconnected_without_a_gap() {
+    let (daemon, mut reader) = stall_replay(&format!("limits.history_bytes = {}", 8 << 20));
     let events = std::iter::repeat_with(|| reader.read_events(1)).flatten();
     let events = Vec::from_iter(events.take_while(|event| event != "Notice(SlowReader)"));
-    assert!(events.len() < 999 && events.iter().zip(1..).all(|(event, number)| *event == format!("replayed {number}")));
+    let expected_events = list_expected_events(1 + events.iter().filter(|event| event.starts_with("replayed")).count());
+    assert!(events.len() < expected_events.len() && expected_events.starts_with(&events));
+    assert!(events.last().is_some_and(|event| event.starts_with("message")), "the held frames are missing");
     wait_until(|| get_counter(&daemon, "clients", "receive_memory_bytes") < 64 << 10);
 }

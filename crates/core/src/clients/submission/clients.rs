@@ -62,6 +62,8 @@ struct RequestHeader {
     is_safe: bool,
     /// Whether it is a part of a SUBSCRIBE with a start in the past.
     awaits_replay: bool,
+    /// Whether a later record completes its SUBSCRIBE. Its part of the cost leaves the send buffer without a confirmation.
+    is_partial: bool,
     /// The groups that it joins, or 1 for a leave.
     change_count: u16,
     /// Those of them that count toward the [`ChangeWindow`].
@@ -83,6 +85,7 @@ impl RequestHeader {
             record_type,
             is_safe,
             awaits_replay,
+            is_partial: false,
             change_count,
             limited_count,
             cost_bytes,
@@ -130,6 +133,8 @@ pub(crate) struct Connection {
     is_join_deferred: bool,
     /// How many of those have no position yet, if [sends have passed them](passed_join).
     passed_record_count: u32,
+    /// The cost of its ordered records with `is_partial`, until their request is complete.
+    partial_cost_bytes: u32,
     outcome_state: OutcomeState,
     /// Whether it is still in groups after its disconnect.
     is_departing: bool,
@@ -380,6 +385,7 @@ impl ClientTable {
             is_established: false,
             is_join_deferred: false,
             passed_record_count: 0,
+            partial_cost_bytes: 0,
             outcome_state: OutcomeState::Idle,
             is_departing: false,
             disconnect_cause: None,
@@ -604,7 +610,7 @@ impl ClientTable {
     /// Notes that the connection's oldest unordered request has a position.
     pub fn confirm_request(&mut self, output: &mut dyn Output, connection_id: u64) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
-        let Some((origin_seq, request)) = connection.submitted.pop_front() else { return };
+        let Some((origin_seq, mut request)) = connection.submitted.pop_front() else { return };
         self.origin.release_records(origin_seq);
         self.pending_bytes -= request.cost_bytes as usize;
         self.buffer_limit.remove_request(request.cost_bytes as usize);
@@ -617,6 +623,11 @@ impl ClientTable {
         }
         if request.record_type == RecordType::Message {
             output.record_delivery_latency(self.caller_time - request.submitted_at);
+        }
+        if request.is_partial {
+            connection.partial_cost_bytes += std::mem::take(&mut request.cost_bytes);
+        } else if request.cost_bytes > 0 {
+            request.cost_bytes += std::mem::take(&mut connection.partial_cost_bytes);
         }
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());

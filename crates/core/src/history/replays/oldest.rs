@@ -11,8 +11,9 @@ pub(super) struct OldestSearch {
     expiring_position: u64,
     /// The start of the latest incomplete span.
     incomplete_position: Option<u64>,
-    /// The history is complete after this position.
+    /// The history is complete after this position, up to `through`.
     pub position: u64,
+    through: u64,
     /// Whether every daemon had answered before the candidates were listed, and before each failed round began.
     pub is_conclusive: bool,
 }
@@ -28,7 +29,7 @@ impl OldestSearch {
         candidates.dedup();
         let is_conclusive = directory.is_complete();
         let expiring_position = directory.find_expiring_position();
-        Self { candidates, expiring_position, incomplete_position: None, position: through, is_conclusive }
+        Self { candidates, expiring_position, incomplete_position: None, position: through, through, is_conclusive }
     }
 
     /// Returns the span to test, unless `position` is the result.
@@ -41,6 +42,11 @@ impl OldestSearch {
         };
         let after = self.candidates.get(self.candidates.len() / 2).copied().or_else(find_middle)?;
         Some(Span { after, through: self.position })
+    }
+
+    /// Whether the result holds for a replay that ends at `through`. A loss after that end can hide its messages.
+    pub fn applies_to(&self, through: u64) -> bool {
+        self.position < through || self.through <= through
     }
 
     pub fn record_success(&mut self, span: Span) {

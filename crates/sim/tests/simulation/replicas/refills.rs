@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_checker::End;
-use ordercast_sim::{Parameters, Simulation};
+use ordercast_sim::{Cluster, Parameters, Simulation, TraceLevel, run_history_faults};
 use ordercast_wire::cursor::Cursor;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
@@ -176,4 +176,87 @@ fn deferred_subscriptions_leave_the_send_buffer_when_it_is_nearly_full() {
     assert_eq!(cluster.get_counters(readers[0].host).send_buffer_bytes, 0);
     cluster.run_for(6 * SECOND);
     cluster.finish_run();
+}
+
+fn subscribe_groups(cluster: &mut ReplicaCluster, reader: Client, start: Start, group_count: usize) {
+    let names = Vec::from_iter((1..group_count).map(|index| format!("truck/{index}")));
+    let targets = names.iter().map(|name| Target::Group(name)).chain([Target::Group(GROUP)]).collect();
+    let request = SubscriptionRequest::Subscribe { start, targets };
+    cluster.simulation.cluster.request_subscription(reader.connection, &request);
+}
+
+/// Bug 3009.
+#[test]
+fn each_record_of_a_subscription_frees_its_part_of_the_send_buffer() {
+    let mut cluster = ReplicaCluster::start_default();
+    let reader = add_reader(&mut cluster, "reader", (1 << 30, false));
+    subscribe_groups(&mut cluster, reader, Start::Now, 8000);
+    let get_buffer_bytes = |cluster: &Cluster| cluster.get_node(reader.host).unwrap().get_counters().send_buffer_bytes;
+    let cost_bytes = get_buffer_bytes(&cluster.simulation.cluster);
+    cluster.simulation.wait_until("half is free", SECOND, |each| get_buffer_bytes(each) <= cost_bytes / 2);
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(reader.connection), 1);
+    cluster.wait_until_ordered(reader);
+    assert_eq!(get_buffer_bytes(&cluster.simulation.cluster), 0);
+    cluster.finish_run();
+}
+
+/// Bug 2709. The views have about 100 kB.
+#[test]
+fn join_views_follow_the_pace_of_their_reader() {
+    let mut cluster = ReplicaCluster::start_default();
+    let start = Start::After(obtain_cursor(&mut cluster, 50 * MILLISECOND));
+    let reader = add_reader(&mut cluster, "reader", (50_000, false));
+    subscribe_groups(&mut cluster, reader, start, 1000);
+    for _ in 0..300 {
+        cluster.run_for(10 * MILLISECOND);
+        assert!(cluster.simulation.cluster.count_unread_bytes(reader.connection) <= RECEIVE_LIMIT_BYTES / 2);
+    }
+    assert_eq!(cluster.simulation.cluster.get_held_bytes(reader.connection), 0);
+    cluster.finish_run();
+}
+
+/// Bug 3010.
+#[test]
+fn targets_of_a_stalled_replay_count_against_the_budget() {
+    let (mut cluster, cursor) = start_cluster(60 * SECOND);
+    let reader = add_reader(&mut cluster, "reader", (1_000_000, false));
+    cluster.simulation.cluster.stall_reader(reader.connection);
+    let targets = (0..1000).map(|shard_index| Target::Prefix(Prefix { prefix: "", shard_index, shard_count: 1000 }));
+    let request = SubscriptionRequest::Subscribe { start: Start::After(cursor), targets: targets.collect() };
+    cluster.simulation.cluster.request_subscription(reader.connection, &request);
+    cluster.run_for(100 * MILLISECOND);
+    let held_bytes = cluster.simulation.cluster.get_held_bytes(reader.connection);
+    assert!(held_bytes > 250_000, "held_bytes = {held_bytes}");
+    cluster.simulation.cluster.close_connection(reader.connection);
+    cluster.finish_run();
+}
+
+/// Bug 3001. The replays start together, and each reader's limit alone would allow all of its 1 MB.
+#[test]
+fn first_pages_of_many_replays_fit_the_budget() {
+    const BUDGET_BYTES: usize = 8 << 20;
+    let parameters = Parameters { receive_budget_bytes: Some(BUDGET_BYTES), ..build_replica_parameters() };
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let start = Start::After(obtain_cursor(&mut cluster, 50 * MILLISECOND));
+    send_for(&mut cluster, SECOND);
+    let readers = Vec::from_iter((0..16).map(|index| add_reader(&mut cluster, &format!("r{index}"), (1, false))));
+    for &reader in &readers {
+        cluster.simulation.cluster.set_read_rate(reader.connection, 8 << 20, 500_000);
+        subscribe_groups(&mut cluster, reader, start, 1);
+    }
+    for _ in 0..300 {
+        cluster.run_for(10 * MILLISECOND);
+        let simulation = &cluster.simulation.cluster;
+        let measure_reader =
+            |each: &Client| simulation.count_unread_bytes(each.connection) + simulation.get_held_bytes(each.connection);
+        let total_bytes: usize = readers.iter().map(measure_reader).sum();
+        assert!(total_bytes < BUDGET_BYTES / 2, "total_bytes = {total_bytes}");
+    }
+    cluster.finish_run();
+}
+
+/// Two replays of one daemon start at the oldest position, and messages are lost between their joins.
+#[test]
+fn loss_after_the_join_hides_no_message_from_a_replay_of_the_oldest() {
+    run_history_faults(5102, TraceLevel::Off);
 }

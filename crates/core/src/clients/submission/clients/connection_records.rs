@@ -167,8 +167,9 @@ impl ClientTable {
                 .map(|(_, header)| header)
                 .chain(connection.held.iter().map(|(header, _)| header))
         });
-        let costs =
-            headers.map(|header| header.cost_bytes).chain(self.round_requests.iter().map(|each| each.cost_bytes));
+        let costs = headers
+            .map(|header| if header.is_partial { 0 } else { header.cost_bytes })
+            .chain(self.round_requests.iter().map(|each| each.cost_bytes));
         let costs = costs.chain(self.withheld_confirmations.iter().map(|&(_, _, cost_bytes)| cost_bytes));
         costs.filter(|&cost_bytes| cost_bytes == 0).count()
     }
@@ -266,7 +267,7 @@ impl ClientTable {
         });
         self.subscribers.add_subscriber(client, replay);
         let record_count = accepted_targets.len().div_ceil(MAX_TARGETS_PER_RECORD).max(1);
-        let mut chunks = accepted_targets.chunks(MAX_TARGETS_PER_RECORD);
+        let (mut chunks, mut remaining_bytes) = (accepted_targets.chunks(MAX_TARGETS_PER_RECORD), cost_bytes);
         for is_last_record in (1..=record_count).map(|number| number == record_count) {
             let (mut groups, mut prefixes, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
             let chunk = chunks.next().unwrap_or_default();
@@ -276,11 +277,18 @@ impl ClientTable {
                     None => OwnedTarget::from(target).add_to_lists(&mut groups, &mut prefixes),
                 }
             }
+            let group_count = chunk.iter().filter(|target| matches!(target, Target::Group(_))).count();
+            let part_bytes = match is_last_record {
+                true => remaining_bytes,
+                false => cost_bytes * group_count / accepted_targets.len(),
+            };
+            remaining_bytes -= part_bytes;
             let header = RequestHeader {
-                change_count: chunk.iter().filter(|target| matches!(target, Target::Group(_))).count() as u16,
+                change_count: group_count as u16,
                 awaits_replay,
+                is_partial: !is_last_record,
                 charge: self.windows.groups.compute_subscription_charge(chunk.len()),
-                ..self.build_header(if is_last_record { cost_bytes } else { 0 })
+                ..self.build_header(part_bytes)
             };
             let limit_bytes = config.tuning.max_group_table_bytes;
             let record = if leaves.is_empty() {
