@@ -15,6 +15,19 @@
 | No tail without a cut | It gives up the agreement among survivors without a majority for every client |
 
 **Cost.** If the majority has really crashed, a subscriber on a minority lacks that tail, as in 0.3.0, and later gets `other_generation`. Its daemon has the same inputs in both cases. The checker's new rule for a minority therefore omits subscribers.
-A program that has only joined, gets such a tail, and then subscribes after its cursor still gets those messages twice.
 
-**Tests.** `subscriber_gets_no_tail_of_a_generation_that_continues` fails without the fix. `subscriber_without_a_majority_gets_the_known_releases` is the expected failure of the cost.
+**A client that has only joined** still gets such a tail. It got those messages twice if it then subscribed after its last cursor, because each library kept that before the marker.
+The cursor now follows the messages of a tail, whose positions no generation reaches. Such a subscription therefore gets `future_position`, and the cursor at the marker still gives every later message once. The libraries of 0.3.0 keep the earlier cursor.
+
+**The subscriber on a minority stays open.** Its daemon must decide before the notice. If it delivers message 269 and the generation has continued, the replay must repeat 269, or omit the agreed 268, or deliver 268 after 269. Each breaks a promise, so only a later decision can work.
+
+| Later decision, each on paper | Problem |
+| --- | --- |
+| Give the subscriber the tail, and `future_position` behind a partition | A lossless resumption would become a reported loss, in the more frequent of the two faults |
+| Delay its notice until the partition heals or a majority returns | Neither has a bound, and the notice is due after `removal_timeout` |
+| Deliver the tail on its next connection, before `other_generation` | Its events would have the next generation's id, and the daemon cannot tell the successor from another client with that cursor |
+| A library holds the tail until it connects to another generation | It can work for a reconnecting connection. It needs a capability, and events after `ConnectionLost` in all five libraries |
+
+That subscriber gets `other_generation` at its next connection, so it learns that it may lack messages.
+
+**Tests.** `subscriber_gets_no_tail_of_a_generation_that_continues` and the conformance test `test_unreleased_safe_message_follows_the_tail_marker` fail without the fixes. `subscriber_without_a_majority_gets_the_known_releases` is the expected failure of the cost.

@@ -53,7 +53,10 @@ def test_unreleased_safe_message_follows_the_tail_marker(
             cluster.kill_daemon(member_index)
             for client in (plain, reconnecting):
                 assert client.receive() == {"type": "tail_marker"}
-                assert client.receive()["payload"] == b"safe"
+                message = client.receive()
+                assert message["payload"] == b"safe"
+                # Bug 4340: a replay after an earlier cursor would repeat that message.
+                assert ordercast.Cursor.parse(client.run_command("get_last_cursor")).position == message["position"]
             read_event_type(listener, "tail_marker")
             assert read_event_type(listener, "message")["payload"] == "safe"
             assert read_event_type(listener, "disconnect")["reason"] == "no_quorum"

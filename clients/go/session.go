@@ -34,8 +34,7 @@ type session struct {
 	names        nameCache
 
 	// continuation is after the cursor of the last received event, if there is one.
-	continuation  Start
-	hasTailMarker bool
+	continuation Start
 	// Until a requested replay's first Progress, an earlier direct message would move the cursor past it.
 	awaitsReplay bool
 	// hasProgress is whether a Progress has arrived, which the application need not have received.
@@ -225,9 +224,6 @@ func (s *session) takeEntry() entry {
 
 // advanceCursor ignores Subscribed, whose position can precede the report of a gap.
 func (s *session) advanceCursor(event Event) {
-	if s.hasTailMarker {
-		return
-	}
 	switch event := event.(type) {
 	case *Message:
 		if !s.awaitsReplay {
@@ -237,8 +233,6 @@ func (s *session) advanceCursor(event Event) {
 		s.continuation = StartAfter(event.Cursor)
 	case *Progress:
 		s.continuation, s.awaitsReplay = StartAfter(event.Cursor), false
-	case *TailMarker:
-		s.hasTailMarker = true
 	}
 }
 

@@ -84,7 +84,6 @@ export class Session {
   #nextWindowBytes = Infinity;
   #isDaemonFull = false;
   #isDiscarding = false;
-  #hasTailMarker = false;
   /** Until a requested replay's first progress, an earlier direct message would move the cursor past it. */
   #awaitsReplay = false;
   #decoder = new EventDecoder(0n);
@@ -299,9 +298,8 @@ export class Session {
   /** `subscribed` is no cursor, because it can precede the report of a gap. */
   #applyEvent(event: ConnectionEvent): void {
     const { type } = event;
-    if (type === "tail_marker") this.#hasTailMarker = true;
     if (type === "progress") this.#awaitsReplay = false;
-    if (this.#hasTailMarker || this.#awaitsReplay) return;
+    if (this.#awaitsReplay) return;
     if (type === "message" || type === "view") this.lastCursor = event;
     else if (type === "progress") this.lastCursor = parseCursor(event.cursor);
   }

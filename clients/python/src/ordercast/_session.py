@@ -53,7 +53,6 @@ class Session:
         self.capabilities = 0
         self.last_position: int | None = None
         """That of the last message, view or `Progress` that the application has taken before any tail marker."""
-        self.has_tail_marker = False
         self.start_cursor: Cursor | None = None
         self._awaits_replay = False
         """Until a requested replay's first `Progress`, an earlier direct message would move the cursor past it."""
@@ -146,7 +145,7 @@ class Session:
         if type(event) is Message:
             name_bytes = len(event.sender.name) + len("".join(event.groups))
             self.taken_bytes += _MIN_EVENT_BYTES + name_bytes + len(event.payload)
-            if not (self.has_tail_marker or self._awaits_replay):
+            if not self._awaits_replay:
                 self.last_position = event.position
             return event
         if type(event) is View:
@@ -308,7 +307,6 @@ class Session:
         """`Subscribed` is no cursor, because it can precede the report of a gap."""
         if type(event) is View and self.tracks_views:
             self.members.apply_event(event)
-        self.has_tail_marker |= type(event) is TailMarker
         self._awaits_replay &= type(event) is not Progress
-        if isinstance(event, Message | View | Progress) and not (self.has_tail_marker or self._awaits_replay):
+        if isinstance(event, Message | View | Progress) and not self._awaits_replay:
             self.last_position = event.cursor.position

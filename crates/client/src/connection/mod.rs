@@ -42,7 +42,6 @@ pub struct Connection {
     identity: Member,
     grant: Grant,
     last_cursor: Option<Cursor>,
-    has_tail_marker: bool,
     /// Until a requested replay's first `Progress`, an earlier direct message would move the cursor past it.
     awaits_replay: bool,
     /// Whether it has accepted a join or a subscription.
@@ -88,7 +87,6 @@ let connection = Connection::connect(socket_path)?;
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
             grant,
             last_cursor: None,
-            has_tail_marker: false,
             awaits_replay: false,
             has_joined: false,
             request_count: 0,

@@ -135,12 +135,9 @@ assert_eq!(names, [connection.get_name()]);
                 position
             }
             // `Subscription` is no cursor, because it can precede the report of a gap.
-            _ => {
-                self.has_tail_marker |= event == EventRef::TailMarker;
-                return Ok(event);
-            }
+            _ => return Ok(event),
         };
-        if !self.has_tail_marker && !self.awaits_replay {
+        if !self.awaits_replay {
             self.last_cursor = Some(Cursor { generation: self.grant.generation, position });
         }
         Ok(event)

@@ -80,7 +80,6 @@ final class Session {
 
   private boolean isDaemonFull;
   private boolean isDiscarding;
-  private boolean hasTailMarker;
   private Decoder decoder;
   private ByteBuffer fragmentedEvent;
 
@@ -319,19 +318,13 @@ final class Session {
 
   /** {@link Event.Subscribed} is no cursor, because it can precede the report of a gap. */
   private void advanceCursor(Event event) {
-    Cursor cursor = lastCursor;
     if (event instanceof Event.Message message && !awaitsReplay) {
-      cursor = message.cursor();
+      lastCursor = message.cursor();
     } else if (event instanceof Event.View view) {
-      cursor = view.cursor();
+      lastCursor = view.cursor();
     } else if (event instanceof Event.Progress progress) {
-      cursor = progress.cursor();
+      lastCursor = progress.cursor();
       awaitsReplay = false;
-    } else if (event instanceof Event.TailMarker) {
-      hasTailMarker = true;
-    }
-    if (!hasTailMarker) {
-      lastCursor = cursor;
     }
   }
 }
