@@ -6,7 +6,7 @@
 
 **Cause.** The barrier ended every connection alike. It deleted a replay together with the live events that waited behind it, and a daemon counted as drained once its requests were confirmed.
 
-**Fix.** A stopping daemon [drains](replay-drain.md) its replays before the barrier, so even a paused reader gets every message. If they exceed its memory or its time limit, the client gets `slow_reader` and the command [fails](abandoned-replays.md).
+**Fix.** If no quorum keeps running, a stopping daemon [drains](replay-drain.md) its replays before the barrier, so even a paused reader gets every message. If they exceed its memory or its time limit, the client gets `slow_reader` and the command [fails](abandoned-replays.md).
 The checker rejects any other notice during a replay, and requires a stop or an outage as the cause of this one.
 
 **First attempt.** The command only waited `removal_timeout` for the readers, and signals did not wait. That gave the right notice, but not the messages.

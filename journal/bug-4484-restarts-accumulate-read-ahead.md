@@ -11,8 +11,8 @@
 **What remains.** No message is lost in either case.
 
 - Each crash still adds that much, so about 14 of them reach the bound if the worker takes nearly nothing meanwhile.
-- A graceful stop now [drains](replay-drain.md) the replay, and a request must read all of that before the next connection. So one restart with over 21 MiB left gives the error, which it did not before the drain. Omitting the drain for a resuming client would lose those messages if all daemons stop one after the other.
+- A graceful stop that ends the quorum [drains](replay-drain.md) the replay, and a request must read all of that before the next connection. With over 21 MiB left, that gives the error.
 
 **Rejected.** A window that starts at minus the kept bytes would add nothing for each crash, but needs a signed WINDOW and bookkeeping in five libraries. Discarding the kept events could turn a harmless error into an expired cursor.
 
-**Test.** `window_of_a_replay_excludes_the_receive_limit`. With real daemons and five crashes, the worker completed. Before, it failed after the third. `tests/open_bugs/bug_4484_drained_replay_fills_read_ahead.py` is an expected failure.
+**Test.** `window_of_a_replay_excludes_the_receive_limit`. With real daemons and five crashes, the worker completed. Before, it failed after the third.

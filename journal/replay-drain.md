@@ -4,14 +4,18 @@
 
 **Decision.** A *drain* makes the first client into the second. The node names a connection whose stream is about to end. The daemon then stops applying the rule for slow readers to it, and reports its queue as empty. The replay sees a reader without a limit, and ends in the ordinary way. Nothing in the hand-over to live events knows of a drain.
 
-The plan was on paper, and differed in four points.
+The plan was on paper, and differed in three points.
 
 | Plan | Built | Why |
 | --- | --- | --- |
 | Drain into the replay's output queue, and release that at the barrier | Drain into the daemon's queue | One iteration would copy up to 256 MiB, on a daemon that can be a ring member. The replay would also need a second way to pace and a second way to end |
 | Also drain while the daemon has no quorum | Drain once it has left the generation | The quorum can return, and an exemption from the receive limit would then need an end. The survivors serve the old history anyway |
-| A stop's report states a drain, and the barrier waits only without a running quorum | Every stop drains before it reports `Drained` | It needs no new encoding, so it works at protocol version 8. A daemon cannot know whether the others get their signals 3 s later |
 | A stop releases nothing, so that a waiting `send` does not read ahead | It delivers as before | Such a `send` already read a paced replay ahead. With deliveries, a reading client completes a replay that exceeds the memory |
+
+**Which stops drain.** `stop --cluster` always does. After a signal, a daemon with replays reports the phase `Replaying`. While the running daemons are a quorum, that counts as drained, and its clients resume. Otherwise the leader returns it to `Draining` with an item, and the barrier waits. That needs protocol version 9. At version 8, signals cause no drain.
+
+**What failed.** At first every stop drained, which needed no new encoding. A resuming worker's next `flush` then had to read the whole replay ahead, so an ordinary restart with over 21 MiB left gave `ReceiveBufferFull` ([4484](bug-4484-restarts-accumulate-read-ahead.md)). A test of the receive window (a model) found that.
+A drain after a fixed wait for the barrier was rejected on paper: a long series of signals in one zone would cause the same error.
 
 **Memory.** Drains are unpaced up to 5/8 of `receive_budget_bytes`, which exceeds a full pool of held events. One client gets at most 7/16, because its backlog file is a second copy within that budget. Above that, a drain continues at the reader's pace.
 
@@ -29,12 +33,13 @@ A drain there reports no gap: behind a partition, the generation and its history
 
 ## Costs
 
-- A daemon's stop takes longer by its drains, in which its clients cannot send. For 6 MB, the whole test with the restart takes 1.5 s. A paused reader beyond the memory delays it by `removal_timeout`.
+- A stop that ends the quorum takes longer by its drains, in which those daemons' clients cannot send. A paused reader beyond the memory delays it by `removal_timeout`.
 - A drained replay is a backlog, so a stalled client without a backlog file now delays the exit as a live one does.
 - Behind a partition, a replaying client gets its notice 3 s later.
 - A paused reader's messages age by `removal_timeout` before the drain of a lost generation begins. Those that expire meanwhile are lost, with `slow_reader`.
 
 ## Limits
 
+- A daemon whose barrier precedes the signals that end the quorum has no drain. Its clients get `slow_reader`, and then have no daemon to resume on.
 - The survivors' stores must prove the rest complete. Crashed holders can prevent that.
 - A replay whose SUBSCRIBE has no position at the loss gets the messages up to its daemon's position, and then `slow_reader`. That daemon was no recipient of later messages, and cannot tell whether any exist.

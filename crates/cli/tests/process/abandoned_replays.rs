@@ -135,14 +135,15 @@ fn ring_loss_completes_the_replays_of_paused_readers() {
     assert_eq!(lose_ring_during_replays(&[]), [(MESSAGE_COUNT, NoticeReason::NoQuorum); 2]);
 }
 
-/// Returns the notices of a resuming client that pauses during a restart of its daemon, and then receives every message.
-fn restart_daemon_during_replay(settings: &[&str]) -> Vec<NoticeReason> {
-    let mut cluster = start_cluster(settings);
+/// Bug 4484. The running daemons keep the history, so this stop has no drain.
+#[test]
+fn resuming_client_continues_a_replay_that_a_restart_has_abandoned() {
+    let mut cluster = start_cluster(&[]);
     let mut reader =
         ReconnectingConnection::new(cluster.get_socket_path(1), ConnectOptions::new().resume(true)).unwrap();
     reader.subscribe(Start::Oldest, &[Target::Group("g".into())]).unwrap();
     let (mut message_count, mut notices) = (0, Vec::new());
-    while message_count < MESSAGE_COUNT || notices.is_empty() {
+    while message_count < MESSAGE_COUNT {
         match reader.receive(Some(TIMEOUT)).unwrap() {
             ReconnectingEvent::Received(Event::Message(message)) => {
                 assert_eq!(message.payload[0], message_count as u8);
@@ -156,15 +157,5 @@ fn restart_daemon_during_replay(settings: &[&str]) -> Vec<NoticeReason> {
             _ => {}
         }
     }
-    notices
-}
-
-#[test]
-fn restart_completes_the_replay_of_a_paused_reader() {
-    assert_eq!(restart_daemon_during_replay(&[]), [NoticeReason::DaemonStopped]);
-}
-
-#[test]
-fn resuming_client_continues_a_replay_that_a_restart_has_abandoned() {
-    assert_eq!(restart_daemon_during_replay(&[SMALL_BUDGET]), [NoticeReason::SlowReader]);
+    assert_eq!(notices, [NoticeReason::SlowReader]);
 }

@@ -104,7 +104,7 @@ impl StopCoordinator {
         let signal_deadline = self.signals.map_or(Time::NEVER, compute_deadline);
         if now < signal_deadline || !sequencer.are_stopping_daemons_drained() {
             self.barrier_wait = BarrierWait::Signals;
-            return None;
+            return sequencer.needs_replay_drain().then_some(StopStep::DrainReplays);
         }
         let is_ready = sequencer.is_barrier_ready();
         match self.barrier_wait {

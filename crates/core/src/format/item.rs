@@ -149,6 +149,8 @@ pub(crate) enum ClusterItem {
     TailCommit(TailCut),
     /// To a non-voter, from protocol version 9: some others, which it can ask for their tails if no host runs.
     TailPeers(Vec<SocketAddr>),
+    /// See [`StopStep::DrainReplays`](crate::format::record::StopStep::DrainReplays).
+    DrainReplays,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

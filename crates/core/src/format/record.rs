@@ -181,7 +181,7 @@ pub(crate) struct RingChange {
 }
 
 /// A daemon's life cycle in a graceful stop. It counts for quorum in every phase.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum StopPhase {
     #[default]
     Running,
@@ -193,11 +193,29 @@ pub(crate) enum StopPhase {
     Closing,
     /// It leaves the ring, and is then removed.
     Closed,
-    /// Only in a report, from [`LOSS_REPORT_VERSION`]: it is closed, and its stop has discarded events of a client.
+    /// Only in a report, from [`STOP_DETAILS_VERSION`]: it is closed, and its stop has discarded events of a client.
     ClosedWithLoss,
+    /// From that version, between `Draining` and `Drained`: its requests are confirmed, but some clients replay.
+    Replaying,
 }
 
-pub(crate) const LOSS_REPORT_VERSION: u8 = 9;
+pub(crate) const STOP_DETAILS_VERSION: u8 = 9;
+
+/// The order of the variants is that of their encodings.
+impl Ord for StopPhase {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        use StopPhase::*;
+        let phases = [Running, Draining, Replaying, Drained, Closing, Closed, ClosedWithLoss];
+        let find_index = |phase| phases.iter().position(|each| each == phase);
+        find_index(self).cmp(&find_index(other))
+    }
+}
+
+impl PartialOrd for StopPhase {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +231,8 @@ pub(crate) enum StopStep {
     Probe,
     /// Ends the connections of the drained daemons.
     Barrier,
+    /// Returns the [`StopPhase::Replaying`] daemons to `Draining`, in which they complete their replays.
+    DrainReplays,
 }
 
 /// What a replica repeats while it copies the payloads of former holders.

@@ -14,7 +14,7 @@ use crate::clients::submission::ClientTable;
 use crate::clients::subscribers::FinalReplays;
 use crate::format::config::GenerationRecord;
 use crate::format::datagram::Control;
-use crate::format::record::{LOSS_REPORT_VERSION, StopPhase, StopReport};
+use crate::format::record::{STOP_DETAILS_VERSION, StopPhase, StopReport};
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::node::lifecycle::{Lifecycle, NodeState};
@@ -38,10 +38,16 @@ pub(crate) struct Stop {
     /// [`Output::count_slow_readers`](crate::Output::count_slow_readers) in its first poll.
     initial_slow_reader_count: Option<u64>,
     final_replays: FinalReplays,
+    has_replays_at_barrier: bool,
     has_generation_ended: bool,
     report_at: Time,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
+}
+
+/// Whether a report can have the phases `Replaying` and `ClosedWithLoss`.
+fn has_details(context: &Context) -> bool {
+    context.config.settings.protocol_version >= STOP_DETAILS_VERSION
 }
 
 impl Stop {
@@ -52,6 +58,7 @@ impl Stop {
             initial_discarded_count: clients.discarded_request_count,
             initial_slow_reader_count: None,
             final_replays: FinalReplays::default(),
+            has_replays_at_barrier: false,
             has_generation_ended: false,
             report_at: Time(0),
             handover: None,
@@ -70,12 +77,23 @@ impl Stop {
     fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
         self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
+        let (delivery, has_replays) =
+            (&mut participant.delivery, clients.subscribers.iterate_replaying_clients().next().is_some());
+        // While the generation continues, a client resumes its replay. A drain would fill its buffer at its next `flush`.
+        let needs_drain = delivery.is_drain_requested || delivery.stop_phase == StopPhase::Draining;
+        if delivery.stop_phase != StopPhase::Closing {
+            self.has_replays_at_barrier = has_replays;
+        }
         self.phase = match phase {
             StopPhase::Draining if !self.is_drained(clients) => return,
-            StopPhase::Draining if self.final_replays.poll_end(context, clients, &mut participant.delivery) => {
+            StopPhase::Draining if !needs_drain && has_replays && has_details(context) => StopPhase::Replaying,
+            StopPhase::Draining if !needs_drain || self.final_replays.poll_end(context, clients, delivery) => {
                 StopPhase::Drained
             }
-            StopPhase::Drained if participant.delivery.stop_phase == StopPhase::Closing => StopPhase::Closing,
+            StopPhase::Replaying | StopPhase::Drained if delivery.stop_phase == StopPhase::Closing => {
+                StopPhase::Closing
+            }
+            StopPhase::Replaying if needs_drain => StopPhase::Draining,
             StopPhase::Closing if self.check_closure(context, participant) => self.select_last_phase(context),
             _ => return,
         };
@@ -94,11 +112,11 @@ impl Stop {
             && participant.has_handed_over_history()
     }
 
-    /// Before [`LOSS_REPORT_VERSION`], only this daemon reports that its stop has discarded events.
+    /// Before [`STOP_DETAILS_VERSION`], only this daemon reports that its stop has discarded events.
     fn select_last_phase(&self, context: &mut Context) -> StopPhase {
-        let has_loss = self.final_replays.has_unreported_abandonment
-            || self.initial_slow_reader_count < Some(context.output.count_slow_readers());
-        if has_loss && context.config.settings.protocol_version >= LOSS_REPORT_VERSION {
+        let has_loss =
+            self.has_replays_at_barrier || self.initial_slow_reader_count < Some(context.output.count_slow_readers());
+        if has_loss && has_details(context) {
             return StopPhase::ClosedWithLoss;
         } else if has_loss {
             context.output.report_event(Event::BacklogLoss { daemon: context.config.name.clone() });

@@ -117,6 +117,8 @@ pub(crate) struct Delivery {
     pub followers: Vec<(String, SocketAddr)>,
     /// The last phase that the stream has imposed on this daemon.
     pub stop_phase: StopPhase,
+    /// Whether the stream has had a [`ClusterItem::DrainReplays`].
+    pub is_drain_requested: bool,
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
     pub readiness: Readiness,
@@ -491,6 +493,7 @@ impl Delivery {
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::StopCluster => self.stop_phase = StopPhase::Draining,
+            ClusterItem::DrainReplays => self.is_drain_requested = true,
             ClusterItem::StopBarrier => {
                 self.stop_phase = StopPhase::Closing;
                 for (client, connection_id) in Vec::from_iter(clients.iterate_clients()) {

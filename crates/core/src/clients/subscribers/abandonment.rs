@@ -29,8 +29,6 @@ pub(crate) struct FinalReplays {
     timer: Option<DrainTimer>,
     /// The connection whose disconnect reports that this daemon abandons its replays.
     reported_id: Option<u64>,
-    /// Whether the drains have timed out before any stop of the cluster.
-    pub has_unreported_abandonment: bool,
 }
 
 impl FinalReplays {
@@ -42,7 +40,7 @@ impl FinalReplays {
         }
         let Some(client) = clients.subscribers.iterate_replaying_clients().next() else { return true };
         let (is_cluster_stop, timeout) = (delivery.stop_phase == StopPhase::Draining, context.get_absence_limit());
-        // After a signal, the generation usually continues, and the daemon's clients wait for its restart.
+        // After a signal, the generation can continue, and the daemon's clients then wait for its restart.
         let max_duration = if is_cluster_stop { timeout.max(context.config.tuning.history_duration) } else { timeout };
         let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
         let has_timed_out = timer.check_timeout(context, clients, timeout, max_duration);
@@ -50,8 +48,7 @@ impl FinalReplays {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.wake_now();
         }
-        self.has_unreported_abandonment = has_timed_out && !is_cluster_stop;
-        self.has_unreported_abandonment
+        has_timed_out && !is_cluster_stop
     }
 }
 

@@ -1,6 +1,7 @@
 //! The replicated state of graceful stops. See `journal/graceful-stop.md`, and the model in `crates/model`.
 //!
-//! Each daemon passes through every [`StopPhase`] in order. Its own reports and the leader's [`StopStep`] records advance
+//! Each daemon passes through the [`StopPhase`]s in order, except at a [`StopStep::DrainReplays`].
+//! Its own reports and the leader's [`StopStep`] records advance
 //! it. The leader only measures time: the sequencer checks every other condition of a step when it applies the record.
 //!
 //! Invariant: a stopping daemon counts for quorum until no other one needs it to order a request, to deliver an item or to
@@ -66,6 +67,11 @@ impl Stops {
         self.phases.iter().filter_map(move |(&slot, &each)| (each == phase).then_some(slot))
     }
 
+    /// Iterates over the daemons that the next barrier is for.
+    fn iterate_drained_slots(&self) -> impl Iterator<Item = Slot> {
+        self.iterate_slots(StopPhase::Drained).chain(self.iterate_slots(StopPhase::Replaying))
+    }
+
     pub(in crate::sequencer) fn remove_slot(&mut self, slot: Slot) {
         self.phases.remove(&slot);
     }
@@ -125,12 +131,18 @@ impl Sequencer {
         self.find_slot(report.incarnation).is_some_and(|slot| phase > self.stops.get_phase(slot))
     }
 
+    /// Whether a stopping daemon has replays, and the history can end before their clients resume.
+    pub fn needs_replay_drain(&self) -> bool {
+        self.stops.iterate_slots(StopPhase::Replaying).next().is_some() && !self.has_running_quorum()
+    }
+
     /// Whether the daemons that the barrier waits for are drained. While the running daemons are a quorum, a suspended
     /// one can finish later.
     pub fn are_stopping_daemons_drained(&self) -> bool {
         let awaits_suspended = !self.has_running_quorum();
         let is_awaited = |slot| awaits_suspended || !self.suspended_daemons.contains(slot);
-        self.stops.iterate_slots(StopPhase::Drained).next().is_some()
+        self.stops.iterate_drained_slots().next().is_some()
+            && !self.needs_replay_drain()
             && !self.stops.iterate_slots(StopPhase::Draining).any(is_awaited)
     }
 
@@ -184,7 +196,7 @@ impl Sequencer {
             // The probe must follow this daemon's requests.
             self.stops.probe_position = None;
         }
-        if report.phase == StopPhase::Drained && self.has_running_quorum() {
+        if matches!(report.phase, StopPhase::Replaying | StopPhase::Drained) && self.has_running_quorum() {
             self.hand_over_leaves();
         }
     }
@@ -196,7 +208,12 @@ impl Sequencer {
                 self.stops.probe_position = Some(self.position);
             }
             StopStep::Barrier if self.is_barrier_ready() => self.emit_barrier(),
-            StopStep::Barrier => {}
+            StopStep::DrainReplays if self.needs_replay_drain() => {
+                let slots: DaemonSet = self.stops.iterate_slots(StopPhase::Replaying).collect();
+                self.stops.phases.extend(slots.iterate_slots().map(|slot| (slot, StopPhase::Draining)));
+                self.emit_cluster_item_to(ClusterItem::DrainReplays, slots);
+            }
+            StopStep::Barrier | StopStep::DrainReplays => {}
         }
     }
 
@@ -212,7 +229,7 @@ impl Sequencer {
 
     /// The clients leave their groups here, so their streams are complete, and no later failure changes their cause.
     fn emit_barrier(&mut self) {
-        let slots: DaemonSet = self.stops.iterate_slots(StopPhase::Drained).collect();
+        let slots: DaemonSet = self.stops.iterate_drained_slots().collect();
         self.stops.phases.extend(slots.iterate_slots().map(|slot| (slot, StopPhase::Closing)));
         self.emit_cluster_item_to(ClusterItem::StopBarrier, slots.clone());
         self.stops.barrier_position = self.position;

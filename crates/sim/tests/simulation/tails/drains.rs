@@ -1,4 +1,4 @@
-//! The replays that run when a generation is lost. Bug 2906.
+//! The replays that run when a generation is lost or stopped. Bugs 2801 and 2906.
 
 use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
 
@@ -94,6 +94,32 @@ fn stopping_daemon_drains_after_the_loss_of_its_generation() {
     wait_for_notice(&mut setup, reader);
     assert_complete_replay(&setup, reader);
     setup.finish_run();
+}
+
+/// The reader's daemon is the first, so the others are still a quorum at its report. Version 8 lacks that report.
+#[test]
+fn series_of_signals_to_all_daemons_drains_the_first_one() {
+    for (protocol_version, expected_end) in [(8, None), (9, Some(Ok(())))] {
+        let (mut setup, reader) = start_with_slow_reader(protocol_version);
+        let first_host = setup.leaves[1];
+        for host in [first_host].into_iter().chain((0..9).filter(|&host| host != first_host)) {
+            setup.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+            setup.simulation.run_for(80 * MILLISECOND);
+        }
+        setup.simulation.wait_until("the reader's notice", 9 * SECOND, |cluster| !cluster.is_open(reader));
+        assert_eq!(setup.simulation.cluster.get_replay_end(reader), expected_end);
+        setup.finish_run();
+    }
+}
+
+/// Bug 4484.
+#[test]
+fn stop_beside_a_running_quorum_has_no_drain() {
+    let (mut setup, reader) = start_with_slow_reader(9);
+    setup.simulation.cluster.inject_fault(Fault::Stop(vec![setup.leaves[1]]));
+    setup.simulation.wait_until("the reader's notice", SECOND, |cluster| !cluster.is_open(reader));
+    assert!(setup.simulation.cluster.get_replay_extent(reader).1 < MESSAGE_COUNT / 4);
+    setup.simulation.finish_run();
 }
 
 /// A report of a gap would be false, and the checker requires `slow_reader` for a replay without an end.
