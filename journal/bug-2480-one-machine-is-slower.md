@@ -13,12 +13,12 @@ The work on the data path was measured with followers, which hid this.
 
 ## Causes and fixes
 
-Each ring member uses 0.95 cores, so what matters is whether it can drain a backlog.
+Each ring member uses 0.95 cores, so what matters is whether it can drain a backlog. The first two causes were shown in the host model, and not at the full size on real daemons.
 
 1. **A backlog ended the pacing.** A poll sends at most 6 stream batches, and the polls of a backlog are long. The member then sent fewer batches than its clock allowed, which is how it recognizes a light load.
    So it told its leaves that it was not pacing. Each leaf sent every request at once, and the member acknowledged those after 5 ms, with a further batch. A poll of a backlog that reaches its limit of batches now forfeits the unused time.
-2. **The longest interval had fallen from 25 to 16.7 ms,** and applied only above the budget of batches. 3ef1fb0 had the first defect too, but 43 leaves at 25 ms need fewer batches than the polls allow. During a backlog, the streams' interval again reaches 25 ms, outside the budget.
-3. **Page faults.** The allocator returned each discarded segment of the history to the kernel, and the buffer of submitted records shrank and grew with each token visit. A new segment now takes the buffer of the last discarded one, and the other buffer follows its recent peak.
+2. **The longest interval had fallen from 25 to 16.7 ms,** and applied only above the budget of batches. 3ef1fb0 had the first defect too, but 43 leaves at 25 ms probably needed fewer batches than its polls allowed. During a backlog, the streams' interval again reaches 25 ms, outside the budget.
+3. **Page faults.** The allocator returned each discarded segment of the history to the kernel, and the buffer of submitted records repeatedly shrank and grew. A new segment now takes the buffer of the last discarded one, and the other buffer follows its recent peak.
 
 ## What each change gains
 

@@ -20,7 +20,7 @@ The [host model](../docs/internals/host-model.md)'s `contended` preset with `--f
 | Records, reports and shortcuts | 382 | 407 | 1.5 | 457 |
 | Pings and lateness reports | 278 | 278 | 2.4 | 1,100 |
 
-The datagrams are 92% full, and 86% of the bytes are the streams and the payloads' copies. The busiest follower sends 15% more bytes than the median one, and 37% more batches.
+The datagrams are 92% full, and 89% of the bytes are the streams and the payloads' copies. The busiest follower sends 15% more bytes than the median one, and 37% more batches.
 A replay of one follower has no function of the protocol above 6% of its time.
 
 ## Variants

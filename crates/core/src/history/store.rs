@@ -374,7 +374,7 @@ mod tests {
         let (context, body) = (&mut environment.create_context(), vec![0; SEGMENT_BYTES]);
         store.open_shard(context.now, Shard::Log, 0);
         for position in 1..=8 {
-            let spare_address = (store.spare_buffer.capacity() > 0).then(|| store.spare_buffer.as_ptr());
+            let spare_address = (store.spare_buffer.capacity() > 0).then_some(store.spare_buffer.as_ptr());
             assert_eq!(spare_address.is_some(), position > 4, "position = {position}");
             let entry = Entry { position, previous_position: position - 1, holders: &[], body: &body };
             store.push_entry(context, Shard::Log, entry);
