@@ -1,4 +1,4 @@
-# 4182: a fast reader's replay can still fall behind its groups
+# 4182: a fast reader's replay can still fall behind its groups (partly fixed)
 
 **Found by** 2 of 980 history seeds, as `SlowReplay`. No fault is active, and the readers need less than the holders can serve.
 
@@ -9,6 +9,6 @@
 
 **Cause.** Not traced. Both runs have 48 groups, so some filters are large. A replay had to carry all new messages until it was nearly current, so any rate below that of its groups ended in a gap.
 
-**Fix.** A SUBSCRIBE of groups is [ordered at once](replay-handover.md), so the replay has a fixed end. Both seeds pass since then, and `SlowReplay` now fails a campaign. A replay of a prefix, or one above its share of a full pool, still needs a history that is faster than its targets.
+**Fix.** A SUBSCRIBE of groups is [ordered at once](replay-handover.md), so the replay has a fixed end. Both seeds pass since then. A replay of a prefix, or one above its share of a full pool, still needs a history that is faster than its targets. The seed 6353 shows that for a prefix, while 19 readers resume together.
 
-**Test.** `seeds::every_replay_within_the_capacity_of_its_holders_outruns_the_expiry`.
+**Test.** `open_bugs::replays_that_join_at_once_outrun_the_expiry`. `every_replay_within_the_capacity_of_its_holders_outruns_the_expiry` is the expected failure of the rest.

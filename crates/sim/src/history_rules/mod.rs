@@ -42,7 +42,7 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(self, UnorderedSubscription | LossInStopWithoutQuorum)
+        matches!(self, SlowReplay | UnorderedSubscription | LossInStopWithoutQuorum)
     }
 }
 

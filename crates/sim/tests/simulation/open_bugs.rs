@@ -223,3 +223,22 @@ fn graceful_restart_of_a_majority_keeps_the_history() {
 fn every_graceful_restart_of_a_majority_keeps_the_history() {
     assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[369]);
 }
+
+/// Bugs 2610 and 3008.
+#[test]
+fn replays_of_one_dominant_origin_outrun_the_expiry() {
+    assert_no_violation(ViolationKind::SlowReplay, &[234, 252]);
+}
+
+/// Bug 4182.
+#[test]
+fn replays_that_join_at_once_outrun_the_expiry() {
+    assert_no_violation(ViolationKind::SlowReplay, &[1328, 1279]);
+}
+
+/// The open rest of bug 4182.
+#[test]
+#[should_panic(expected = "SlowReplay: ")]
+fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
+    assert_no_violation(ViolationKind::SlowReplay, &[6353]);
+}

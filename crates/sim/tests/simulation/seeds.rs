@@ -159,15 +159,3 @@ fn replay_disconnects_no_fast_reader() {
 fn replay_has_no_message_from_after_a_leave() {
     run_in_parallel(run_history_faults, [11, 42, 60]);
 }
-
-/// Bugs 2610 and 3008, as `SlowReplay`.
-#[test]
-fn replays_of_one_dominant_origin_outrun_the_expiry() {
-    [234, 252].into_iter().for_each(|seed| _ = run_history_faults(seed, TraceLevel::Off));
-}
-
-/// Bug 4182, likewise.
-#[test]
-fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
-    [1328, 1279].into_iter().for_each(|seed| _ = run_history_faults(seed, TraceLevel::Off));
-}
