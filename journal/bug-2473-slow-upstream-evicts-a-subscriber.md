@@ -8,4 +8,4 @@
 
 **Not fixed.** The leader relieves such a member by moving its leaves, so an eviction could wait until the stream has also fallen behind under a second upstream. That was not tried.
 
-**Test.** `open_bugs::slow_link_of_an_upstream_evicts_no_prefix_subscriber` is an expected failure. It is scripted, because the seed stopped showing the bug when the timing of replays changed.
+**Test.** `open_bugs::slow_link_of_an_upstream_evicts_no_prefix_subscriber` is an expected failure. It is scripted, because the seed stopped showing the bug when the timing of replays changed. The seed shows it again since the [joins of replays moved](replay-handover.md): the same rule evicts the subscriber 0.5 s after the link's drop. Its test is an expected failure too.

@@ -240,5 +240,5 @@ fn replays_that_join_at_once_outrun_the_expiry() {
 #[test]
 #[should_panic(expected = "SlowReplay: ")]
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
-    assert_no_violation(ViolationKind::SlowReplay, &[6353]);
+    assert_no_violation(ViolationKind::SlowReplay, &[6353, 6390]);
 }
