@@ -436,3 +436,6 @@ impl Sequencer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
