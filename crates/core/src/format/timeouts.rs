@@ -233,6 +233,9 @@ impl Timeouts {
 impl Timeouts {
     /// A round trip that exceeds the shortest by this shows a queue.
     pub const QUEUEING_DELAY: Timeout = Timeout::from_millis(10);
+    /// A stream's window covers a leaf's stall of this period, for the lifetime below after a prompt acknowledgement.
+    pub const STALL_WINDOW_PERIOD: Timeout = Timeout::from_millis(200);
+    pub const STALL_WINDOW_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// So does a request for missing data that is this late.
     pub const QUEUED_REQUEST_DELAY: Timeout = Timeout::from_millis(25);
     /// Between the probes of one of many senders to a peer that does not answer.

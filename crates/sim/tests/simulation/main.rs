@@ -59,6 +59,7 @@ mod slow_links;
 mod slow_members;
 mod snapshots;
 mod stalled_recovery;
+mod stalling_leaves;
 mod support;
 mod tails;
 mod throttled_daemons;

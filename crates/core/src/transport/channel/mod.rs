@@ -8,6 +8,7 @@ mod echo_timer;
 mod receiver;
 mod sender;
 mod slow_link;
+mod stall_window;
 #[cfg(test)]
 mod tests;
 mod unanswered_bytes;

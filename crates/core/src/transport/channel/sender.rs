@@ -6,6 +6,7 @@ use std::time::Duration;
 use ordercast_wire::buffer::ByteQueue;
 
 use super::receiver::{Receiver, TAIL_FLAG};
+use super::stall_window::StallWindow;
 use super::unanswered_bytes::UnansweredBytes;
 use crate::Time;
 use crate::base::delay_estimator::DelayEstimator;
@@ -58,6 +59,8 @@ pub(crate) struct Sender {
     pub acked_offset: u64,
     pub sent_offset: u64,
     congestion_window_bytes: u64,
+    /// Present for a stream to a leaf.
+    stall_window: Option<StallWindow>,
     /// The congestion window bounds these, and also the bytes from `acked_offset` to `sent_offset`.
     unanswered: UnansweredBytes,
     /// The marks that follow the last new data, and the last retransmission of the first gap.
@@ -114,6 +117,7 @@ impl Sender {
                 Kind::StreamUp => INITIAL_UPLINK_WINDOW_BYTES,
                 _ => INITIAL_CONGESTION_WINDOW_BYTES,
             },
+            stall_window: (kind == Kind::StreamDown).then(StallWindow::default),
             unanswered: UnansweredBytes::default(),
             data_mark: 0,
             retransmission_mark: 0,
@@ -163,7 +167,7 @@ impl Sender {
     /// Returns the datagram's mark.
     #[inline]
     pub(super) fn record_datagram(&mut self, now: Time, datagram_bytes: usize) -> u16 {
-        self.unanswered.record_datagram(now, datagram_bytes, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES)
+        self.unanswered.record_datagram(now, datagram_bytes, self.get_window_bytes() - MIN_WINDOW_OPENING_BYTES)
     }
 
     /// Follows the datagrams of [`Self::take_unsent_range`].
@@ -179,13 +183,20 @@ impl Sender {
 
     #[inline]
     pub(super) fn record_answer(&mut self, returned_mark: u16, silence: Duration) {
-        self.unanswered.record_answer(returned_mark, silence, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES);
+        self.unanswered.record_answer(returned_mark, silence, self.get_window_bytes() - MIN_WINDOW_OPENING_BYTES);
+    }
+
+    /// The congestion window, or the [`StallWindow`] if that is larger.
+    #[inline]
+    fn get_window_bytes(&self) -> u64 {
+        let stall_bytes = self.stall_window.as_ref().map_or(0, StallWindow::get_bytes);
+        self.congestion_window_bytes.max(stall_bytes.min(MAX_CONGESTION_WINDOW_BYTES))
     }
 
     /// The part of the congestion window that no unanswered datagram occupies.
     #[inline]
     fn get_budget_bytes(&self) -> u64 {
-        self.congestion_window_bytes.saturating_sub(self.unanswered.get_count())
+        self.get_window_bytes().saturating_sub(self.unanswered.get_count())
     }
 
     /// Until then the channel sends nothing, unless its window opens.
@@ -207,6 +218,7 @@ impl Sender {
         if context.now >= self.slow_until {
             self.congestion_window_bytes = MIN_SLOW_LINK_WINDOW_BYTES;
         }
+        self.stall_window.iter_mut().for_each(|window| window.record_congestion(context));
         self.slow_until = context.now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
     }
 
@@ -240,7 +252,7 @@ impl Sender {
     #[inline]
     pub fn get_sendable_bytes(&self) -> u64 {
         let unsent_bytes = self.get_end_offset() - self.sent_offset;
-        let free_bytes = (self.acked_offset + self.congestion_window_bytes).saturating_sub(self.sent_offset);
+        let free_bytes = (self.acked_offset + self.get_window_bytes()).saturating_sub(self.sent_offset);
         let free_bytes = free_bytes.min(self.get_budget_bytes());
         if self.is_link_full {
             0
@@ -320,7 +332,7 @@ impl Sender {
             let max_delay =
                 self.round_trip.get_min() + self.peer_ack_delay + context.get_duration(Timeouts::NORMAL_LAG);
             if self.is_queue_limited(context.now) && context.now - sent_at > max_delay && was_window_full {
-                self.halve_congestion_window(context.now);
+                self.halve_congestion_window(context);
                 // The receiver sees no spacing in a small window that a shaper passes at once.
                 if context.now < self.slow_until {
                     self.record_slow_link(context);
@@ -329,6 +341,8 @@ impl Sender {
             let normal_delay = self.round_trip.get_min() + 2 * self.peer_batch_interval;
             self.is_queueing = context.now - sent_at > normal_delay + context.get_duration(Timeouts::QUEUEING_DELAY);
         }
+        let is_prompt = !was_window_full && !self.has_queue(context.now);
+        self.stall_window.iter_mut().for_each(|window| window.record_ack(context, self.acked_offset, is_prompt));
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
         self.timeout_count = 0;
         self.restart_timer(context);
@@ -427,7 +441,7 @@ impl Sender {
         let max_lost_bytes = if has_slow_link_gap { 0 } else { max_scattered_bytes };
         if !is_reordered && lost_bytes.sum::<u64>() > max_lost_bytes {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
-            self.halve_congestion_window(context.now);
+            self.halve_congestion_window(context);
         }
         if has_queue && !self.unanswered.is_answered(self.retransmission_mark) {
             selected.iter_mut().for_each(|range| range.start = range.start.max(self.retransmitted_offset));
@@ -462,11 +476,13 @@ impl Sender {
         self.repetition_count = self.repetition_count.saturating_add(1);
         let stall_time = context.now - self.advanced_at;
         if self.is_queueing && stall_time > 2 * (self.round_trip.get_min() + context.get_max_retry_interval()) {
-            self.halve_congestion_window(context.now);
+            self.halve_congestion_window(context);
         }
     }
 
-    fn halve_congestion_window(&mut self, now: Time) {
+    fn halve_congestion_window(&mut self, context: &Context) {
+        let now = context.now;
+        self.stall_window.iter_mut().for_each(|window| window.record_congestion(context));
         self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(self.get_min_window_bytes(now));
     }
 
