@@ -83,4 +83,4 @@ Each row is one run of seed 1 without the three changes, which had 44 to 46 / 90
 **A follower that loses its CPU time** causes the longest waits on real hosts. With three followers at 2.5 times the cost, the model has a safe p99 of 350 to 560 ms until their demotion.
 The guess was a backlog of unapplied entries. In the model none waited for 10 ms, so the queue is before the daemon's read. Avoiding a late backup ten times as long moved that p99 from 558 to 487 and from 354 to 317, but at twice the cost from 160 to 205.
 
-**Not built: sending a safe payload before its ordering,** or around a slow upstream. The first would save about 13 ms. A daemon would then hold payloads outside its stream's order, on which the [tail](bug-109-survivors-differ.md) relies.
+**Not built: sending a safe payload before its ordering.** That would save about 13 ms. A daemon would then hold uncommitted payloads, which the [tail](bug-109-survivors-differ.md) must exclude. [Offers](safe-offers.md) later added a path around a slow upstream.
