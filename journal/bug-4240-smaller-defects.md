@@ -11,7 +11,6 @@
 | A slow follower's demotion waits for a token timeout | `queue_request` drops a record if one of the same variant waits, whatever its reason | Compare whole records |
 | A follower whose link drops all of its reports is never slow | It has no entry since the reformation | Treat a missing entry as late |
 | The recovery of a message of 1 MiB copies 128 MiB | Each chunk encodes the whole item, and a peer's offset has no bound | Keep the encoding between chunks |
-| A daemon that restarts faster than a safe round may stop all safe messages, whose payloads only the origins' windows bound | Each admission restarts the round, as in [2261](bug-2261-restart-of-a-zone.md). This is a hypothesis | Pace admissions as resumptions are |
 | A crash at a new address waits for `removal_timeout` if `SOCKET_PATH.process` was deleted | The daemon does not restore that file | Restore it like the others |
 | `status` lists non-voter followers as retired while a retired host is a follower | Both are absent from `hosts` | Compare with the previous list |
 
