@@ -20,7 +20,7 @@
 
 ## Results
 
-All are from the host model, with one run each: `measured`, 400 hosts, 150,000 sends/s, labels, and an outage of 4 s. Its restarted clients join again, but do not resume.
+The table is from the host model, with one run each: `measured`, 400 hosts, 150,000 sends/s, labels, and an outage of 4 s. Its restarted clients join again, but do not resume.
 
 | Build | Longest wait after the restart, ms | Reformations after it |
 | --- | --- | --- |
@@ -31,6 +31,10 @@ All are from the host model, with one run each: `measured`, 400 hosts, 150,000 s
 
 The hold and the order of the roles were not measured separately at this size. On `bursts`, with an outage of 6 s and the third row's build, the wait was 1,084 ms, while one follower with steal time lagged until its demotion.
 The crash itself costs 1.1 s in every row, because four detections follow each other.
+
+**On 400 real hosts,** 7f19a9b0 ran once with resuming clients and an outage of 8 s. The check passed, nothing was refused, and no resumption expired.
+The highest p99 of one second after the restart was 1.04 s for agreed and 1.35 s for safe messages, against 4.3 s before, and it stayed above 0.5 s for 9 s. The ring still took three reformations, with one new member each.
+The report's longest wait is 18 s. On one host, the waits of that size all began at the crash, so they are probably those of messages that restarted clients sent again after their replays. So the longest wait among the other zones alone is not known, and the target of 2 s is not shown.
 
 **Cost.** The restarted daemons accept clients only once their predecessors have left all groups. That takes up to about 2.3 s for 53,000 memberships, and each logs it as a fault meanwhile. The full rate returns 3 s after the restart, instead of 1 s.
 A daemon whose remainder merges into a very long departure waits for that too. A ring in which one domain has the majority can stay so for 3 s longer. An admission can wait for one safe round.
