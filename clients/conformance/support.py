@@ -220,7 +220,9 @@ class Client:
     def kill_process(self):
         self.process.kill()
         self.process.wait()
-        self.process.stdin.close()
+        # A candidate's thread can have buffered a command since the kill.
+        with suppress(BrokenPipeError):
+            self.process.stdin.close()
         self.process.stdout.close()
 
 
