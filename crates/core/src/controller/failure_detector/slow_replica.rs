@@ -119,11 +119,21 @@ pub(crate) struct SlowReplicaDetector {
     report_count: u64,
     /// For each follower without a report in this epoch, the `report_count` since which it has had the role.
     unreported_numbers: BTreeMap<Slot, u64>,
+    /// Each replica's `load_period` in the previous epoch, until its first report.
+    previous_load_periods: BTreeMap<Slot, Range<Time>>,
 }
 
 impl SlowReplicaDetector {
+    /// Returns the detector of the epoch after the replacement of a slow member. That starts no new burst, which would
+    /// excuse each further slow replica for another [`Timeouts::MAX_LOAD_BURST`].
+    pub fn continue_load_periods(self) -> Self {
+        let periods = self.reports.into_iter().map(|(slot, report)| (slot, report.load_period));
+        Self { previous_load_periods: periods.collect(), ..Self::default() }
+    }
+
     pub fn record_report(&mut self, slot: Slot, lateness: LatenessReport) {
-        let report = self.reports.entry(slot).or_default();
+        let load_period = self.previous_load_periods.remove(&slot).unwrap_or_default();
+        let report = self.reports.entry(slot).or_insert_with(|| Report { load_period, ..Report::default() });
         self.report_count += 1;
         (report.lateness, report.number) = (lateness, self.report_count);
     }

@@ -120,6 +120,7 @@ fn awaits_absent_host(context: &Context, sequencer: &Sequencer, transfer: &Trans
 impl Planner {
     pub fn begin_epoch(&mut self, context: &Context, config: &RingConfig, sequencer: &mut Sequencer) {
         self.follower_demotions.begin_epoch();
+        let slow_replicas = std::mem::take(&mut self.slow_replicas);
         let Self {
             demotions,
             scores,
@@ -139,6 +140,9 @@ impl Planner {
             had_slow_member: slow_since.is_some(),
             ..Self::default()
         };
+        if config.reason == ReformationReason::SlowMember {
+            self.slow_replicas = slow_replicas.continue_load_periods();
+        }
         let version = sequencer.get_settings().protocol_version;
         if is_adding_followers && can_continue_transfers(version, context.config.address, config) {
             transfers.retain(|transfer| !config.members.contains(&transfer.learner));
