@@ -83,6 +83,12 @@ impl Host {
 
     /// Runs the jobs that start before `deadline`. Every packet that arrives before it has been posted.
     pub fn run_until(&mut self, environment: &Environment, deadline: Time) {
+        if !environment.profile.cpu.has_member_bursts
+            && self.cpu.bursts.get_start() < deadline
+            && self.get_role() == Some(Role::RingMember)
+        {
+            self.cpu.bursts.schedule_burst(deadline);
+        }
         environment.take_packets(self.index, deadline, |packet| self.interface.receive_packet(packet));
         loop {
             let get_ready_time =

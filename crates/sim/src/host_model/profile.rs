@@ -57,6 +57,8 @@ pub(super) struct CpuProfile {
     /// What the most intense burst adds to a host's steal ratio, and to its probability of a stall at a wake-up.
     pub burst_steal_ratio: f64,
     pub burst_wake_up_stall_probability: f64,
+    /// Whether ring members have bursts too.
+    pub has_member_bursts: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -143,7 +145,7 @@ impl HostProfile {
             document = Override::new(&key, value).apply_to(document)?;
         }
         let document = overrides.iter().try_fold(document, |document, change| change.apply_to(document))?;
-        for (key, value) in list_values(&document) {
+        for (key, value) in list_values(&document).into_iter().filter(|(_, value)| !value.is_bool()) {
             let number = value.as_float().or(value.as_integer().map(|integer| integer as f64));
             let is_valid = number.is_some_and(|number| (0.0..=1e12).contains(&number));
             ensure!(is_valid, "{key} is {value}, but must be a number from 0 to 1e12");

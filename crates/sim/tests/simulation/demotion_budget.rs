@@ -80,6 +80,21 @@ fn queue_of_all_followers_or_of_one_leaf_demotes_no_follower() {
     }
 }
 
+/// Bug 2367. The delay stands for the queue of a catch-up.
+#[test]
+fn new_follower_is_not_demoted_for_the_pings_of_its_first_600_ms() {
+    let mut loaded = start_cluster();
+    let followers = list_followers(&loaded.simulation.cluster);
+    let find_successor = |cluster: &Cluster| list_followers(cluster).into_iter().find(|host| !followers.contains(host));
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![followers[0]]));
+    loaded.simulation.wait_until("a leaf is promoted", SECOND, |cluster| find_successor(cluster).is_some());
+    let successor = find_successor(&loaded.simulation.cluster).unwrap();
+    loaded.simulation.run_for(30 * MILLISECOND);
+    loaded.run_fault(build_delay_fault(&[successor], 22 * MILLISECOND), 570 * MILLISECOND);
+    loaded.simulation.run_for(2 * SECOND);
+    assert_eq!(loaded.finish_run().list_demoted_hosts(), BTreeSet::new());
+}
+
 /// A sixth of the replicas are spare, so the others wait for promotions.
 #[test]
 fn many_late_followers_are_all_replaced_and_no_other() {

@@ -94,3 +94,36 @@ fn restart_of_a_zone_delays_the_other_zones_by_under_2_s() {
         );
     }
 }
+
+/// A replica uses about 0.7 cores, and 2.5 to 4 times as much in a burst of steal time.
+fn run_with_steal_time(seed: u32, has_member_bursts: bool) -> LoadReport {
+    let overrides = format!("{SMALL_GROUPS} seed={seed} warmup_s=0 duration_s=5 fault=[]");
+    let costs = format!("daemon.applied_item_ns=70000 cpu.burst_gap_s=40 cpu.has_member_bursts={has_member_bursts}");
+    run_on_one_thread(&build_options("torvane.toml", &overrides, "bursts", &costs))
+}
+
+/// Bugs 420 and 2367. Without the rule for late followers, the mean is about 520 ms.
+#[test]
+fn steal_time_on_followers_leaves_the_full_rate_and_a_short_tail() {
+    let reports = SEEDS.map(|seed| run_with_steal_time(seed, false));
+    for report in &reports {
+        assert!(report.refused_rate == 0.0 && report.ordered_rate > 0.97 * report.accepted_rate, "{report}");
+    }
+    let mean_p99_ms = reports.iter().map(|report| report.safe_ms.p99).sum::<f64>() / reports.len() as f64;
+    assert!(mean_p99_ms < 350.0, "mean_p99_ms = {mean_p99_ms}");
+}
+
+/// Bug 2367.
+#[test]
+#[should_panic(expected = "a member's steal time has delayed the messages")]
+fn steal_time_on_a_ring_member_delays_no_message_by_1_s() {
+    for seed in SEEDS {
+        let report = run_with_steal_time(seed, true);
+        let mut events = report.timeline.rows.iter().flat_map(|row| &row.events);
+        let max_wait_ms = find_max_wait_ms(&report, 0.0);
+        assert!(
+            max_wait_ms < 1000.0 || !events.any(|event| event.ends_with("(RingMember)")),
+            "a member's steal time has delayed the messages: seed = {seed}, max_wait_ms = {max_wait_ms}"
+        );
+    }
+}

@@ -115,12 +115,10 @@ impl FollowerDemotions {
         self.acks.update_catch_ups(context, sequencer, usual_lag, |slot| late_followers.has_queue(slot));
         let previous_replicas = self.replicas.replace(sequencer.replicas.all.clone());
         self.new_followers.retain(|&slot, &mut end| now < end && sequencer.replicas.followers.contains(slot));
-        for slot in sequencer.replicas.followers.iterate_slots() {
-            let is_promoted = previous_replicas.as_ref().is_some_and(|replicas| !replicas.contains(slot));
-            if is_promoted || (self.new_followers.contains_key(&slot) && self.acks.is_catching_up(slot)) {
-                self.new_followers.insert(slot, now + context.get_duration(Timeouts::PING_WINDOW));
-            }
-        }
+        let is_promoted = |&slot: &Slot| previous_replicas.as_ref().is_some_and(|replicas| !replicas.contains(slot));
+        let end = now + context.get_duration(Timeouts::MAX_CATCH_UP) + context.get_duration(Timeouts::PING_WINDOW);
+        self.new_followers
+            .extend(sequencer.replicas.followers.iterate_slots().filter(is_promoted).map(|slot| (slot, end)));
     }
 
     /// Omits a follower whose queue has a cause that a demotion would only move.
