@@ -16,3 +16,6 @@
 **What remains.** On the hosts of the traces, about once in a minute, a member's host loses 0.7 to 1.3 of its 2 cores. The member then stalls the token or is slow, and is replaced. That is a failure of the host which no fault log has, so the checker, which is unchanged, reports it. [Keeping such replicas](where-the-time-goes.md#without-role-changes) collapsed the cluster.
 
 **Not built.** No suspension for lateness while another daemon is silent: it would hide the causes above, and let a late leaf delay safe messages for the whole outage.
+
+**A follower's steal time** now ends in an [early demotion](demotion-budget.md), and a new follower's pings do not count during its catch-up. `demotion_budget.rs` tests both, and `modeled_faults::steal_time_on_followers_leaves_the_full_rate_and_a_short_tail` has a mean safe p99 of 570 ms without them.
+A member's steal time remains open, as the expected failure `modeled_faults::steal_time_on_a_ring_member_delays_no_message_by_1_s`.

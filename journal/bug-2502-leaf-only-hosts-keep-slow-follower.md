@@ -1,4 +1,4 @@
-# 2502: `leaf_only` hosts prevent the demotion of a slow follower (open)
+# 2502: `leaf_only` hosts prevent the demotion of a slow follower
 
 **Found by** an independent test of the core (a model), with real daemons.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `count_spare_replicas` derives its target from `voter_count`, so a `leaf_only` host looks like a replica that was already demoted, and none is spare. `count_hosts` likewise counts such hosts toward the 20 from which a cluster has followers.
 
-**Proposed fix,** not attempted. Count only the active daemons that can be replicas.
+**Fix.** The least number of replicas, which the [demotion budget](demotion-budget.md) keeps, now derives from the voters that are not `leaf_only`. `count_hosts` is unchanged: with such hosts, the others have more leaves to serve, and need followers no less.
 
-**Test.** `tests/open_bugs/bug_2502_leaf_only_hosts_keep_slow_follower.py` is an expected failure.
+**A failed attempt** counted the daemons that can become replicas. That also omits the stopping ones, so the last holder was demoted during a stop of all others.
+
+**Test.** `demotion_budget::lossy_follower_is_demoted_beside_leaf_only_hosts` fails without the fix.

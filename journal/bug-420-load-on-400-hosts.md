@@ -1,6 +1,6 @@
 # 420: 400 separate hosts accept only 90% of the load
 
-**Open.** No fix was tried after 1f108d6.
+**No longer seen.** Since the later changes of the data path, 400 such hosts [accept the whole load](where-the-time-goes.md#the-last-check). The remaining waits are [bug 2367](bug-2367-roles-move-without-a-fault.md).
 
 **Found by** `ordercast bench workloads/torvane.toml` on 400 hosts of 2 cores, at 4a8bb5d (`four-hundred-hosts.md`).
 
@@ -10,7 +10,7 @@
 
 **Earlier attempts.** Neither 130 replicas nor fewer leaves for the relays raised the rate.
 
-**Test.** None. A test with real daemons would need 400 hosts, and would assert a rate in wall-clock time.
+**Test.** `modeled_faults::steal_time_on_followers_leaves_the_full_rate_and_a_short_tail` asserts that 48 modeled hosts with bursts of steal time refuse nothing, and order 97% of the load in time. The build with this bug has no such model, so that assertion was never seen to fail.
 
 **The simulator shows it only with its [model of hosts](host-model.md).** Without that, two runs had 400 hosts, 4,000 clients, round trips of 2 to 3 ms, 40 µs per iteration, and 150,000 sends/s for 2.5 s. Each took several minutes of CPU time.
 
