@@ -275,3 +275,28 @@ impl SlowReplicaDetector {
         slow_replicas.into_iter().map(describe_replica).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transcript::Environment;
+
+    /// Bug 2260. The load began 1.5 s before the reformation.
+    #[test]
+    fn burst_ends_after_2_s_although_a_slow_member_is_replaced() {
+        let (mut environment, mut detector) = (Environment::default(), SlowReplicaDetector::default());
+        let sustained = Lateness { delay_us: 40_000, loss_permille: 0 };
+        let tolerated_delay = Duration::from_millis(5);
+        for step_index in 0..8 {
+            if step_index == 3 {
+                detector = detector.continue_load_periods();
+            }
+            detector.record_report(0, LatenessReport { sustained, ..LatenessReport::default() });
+            let (context, report) = (environment.create_context(), detector.reports.get_mut(&0).unwrap());
+            report.record_unusual_load(&context, tolerated_delay);
+            let is_excused = report.does_load_explain_delay(&context, tolerated_delay, Duration::ZERO);
+            assert_eq!(is_excused, step_index < 4, "step_index = {step_index}");
+            environment.now = environment.now + Duration::from_millis(500);
+        }
+    }
+}

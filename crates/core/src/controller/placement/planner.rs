@@ -140,7 +140,7 @@ impl Planner {
             had_slow_member: slow_since.is_some(),
             ..Self::default()
         };
-        if config.reason == ReformationReason::SlowMember {
+        if matches!(config.reason, ReformationReason::SlowMember | ReformationReason::PacketLoss) {
             self.slow_replicas = slow_replicas.continue_load_periods();
         }
         let version = sequencer.get_settings().protocol_version;
