@@ -82,15 +82,22 @@ fn queue_of_all_followers_or_of_one_leaf_demotes_no_follower() {
 
 /// Bug 2367. The delay stands for the queue of a catch-up.
 #[test]
-fn new_follower_is_not_demoted_for_the_pings_of_its_first_600_ms() {
+fn new_follower_is_not_demoted_for_its_catch_up() {
+    // Only the pings show the first delay, and only the acknowledgements show the second.
+    assert_new_follower_stays(30 * MILLISECOND, 22 * MILLISECOND, 570 * MILLISECOND);
+    assert_new_follower_stays(600 * MILLISECOND, 45 * MILLISECOND, 150 * MILLISECOND);
+}
+
+/// The `delay` begins at that `age` of the follower.
+fn assert_new_follower_stays(age: Duration, delay: Duration, duration: Duration) {
     let mut loaded = start_cluster();
     let followers = list_followers(&loaded.simulation.cluster);
     let find_successor = |cluster: &Cluster| list_followers(cluster).into_iter().find(|host| !followers.contains(host));
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![followers[0]]));
     loaded.simulation.wait_until("a leaf is promoted", SECOND, |cluster| find_successor(cluster).is_some());
     let successor = find_successor(&loaded.simulation.cluster).unwrap();
-    loaded.simulation.run_for(30 * MILLISECOND);
-    loaded.run_fault(build_delay_fault(&[successor], 22 * MILLISECOND), 570 * MILLISECOND);
+    loaded.simulation.run_for(age);
+    loaded.run_fault(build_delay_fault(&[successor], delay), duration);
     loaded.simulation.run_for(2 * SECOND);
     assert_eq!(loaded.finish_run().list_demoted_hosts(), BTreeSet::new());
 }

@@ -28,9 +28,11 @@ pub(crate) struct FollowerDemotions {
     /// The planner's candidates at its last tick.
     slow_followers: Vec<Attachment>,
     surplus_followers: Vec<Attachment>,
+    /// As of the last visit of the token.
+    capacity: Capacity,
     /// The replicas at the last visit of the token.
     replicas: Option<DaemonSet>,
-    /// For each follower that this epoch has promoted, until when its pings include its catch-up.
+    /// For each follower that this epoch has promoted, until when its catch-up can explain late pings or acknowledgements.
     new_followers: BTreeMap<Slot, Time>,
 }
 
@@ -96,14 +98,19 @@ impl FollowerDemotions {
                 0
             },
         };
-        let candidates = demotions.into_iter().filter(|&(_, each)| is_follower(each)).map(create_candidate).collect();
-        let capacity = Capacity {
-            replica_count: sequencer.replicas.holders.iterate_slots().count(),
-            min_replica_count: compute_min_replica_count(context.config, sequencer),
-            catch_up_count: self.acks.count_catch_ups(),
-            max_catch_up_count: sequencer.iterate_active_daemons().count() / DAEMONS_PER_CATCH_UP,
-        };
-        let grants = self.budget.poll_grants(context, capacity, candidates, is_follower);
+        let candidates =
+            Vec::from_iter(demotions.into_iter().filter(|&(_, each)| is_follower(each)).map(create_candidate));
+        let replica_count = sequencer.replicas.holders.iterate_slots().count();
+        // The token waits for these scans of all hosts.
+        if !candidates.is_empty() || replica_count != self.capacity.replica_count {
+            self.capacity = Capacity {
+                replica_count,
+                min_replica_count: compute_min_replica_count(context.config, sequencer),
+                catch_up_count: self.acks.count_catch_ups(),
+                max_catch_up_count: sequencer.iterate_active_daemons().count() / DAEMONS_PER_CATCH_UP,
+            };
+        }
+        let grants = self.budget.poll_grants(context, self.capacity, candidates, is_follower);
         requests.due.extend(grants.iter().map(|grant| (StateChange::Demote(grant.reason), grant.attachment)));
     }
 
@@ -131,8 +138,9 @@ impl FollowerDemotions {
     ) -> Option<Attachment> {
         let slot = self.late_followers.find_late_follower(context, sequencer)?;
         let is_overloaded = conditions.load.is_none_or(|load| load.has_backlog() || load.is_overloaded());
-        let serves_catch_up = (sequencer.iterate_daemons())
-            .any(|(other, daemon)| daemon.upstream_slot == slot && self.acks.is_catching_up(other));
+        let serves_catch_up = self.new_followers.contains_key(&slot)
+            || (sequencer.iterate_daemons())
+                .any(|(other, daemon)| daemon.upstream_slot == slot && self.acks.is_catching_up(other));
         // A feeder that loses data delays only some of its followers at a time.
         let feeder = sequencer.get_daemon(slot).feed.and_then(|feed| sequencer.find_slot(feed.feeder));
         let has_late_feeder = feeder.is_some_and(|feeder| pings.has_later_pings(context, feeder, slot));
