@@ -40,6 +40,24 @@ A trace of the scores in `measured` with seed 1 showed why the members take so l
 
 None was kept. On real hosts with steal time the median is as high, and the excuse probably prevents reformations without a fault there.
 
-**Not tried.** A relay as a member's first successor, because it has shown the higher rate. Transfers that outlast a reformation.
+**With the [demotion budget](demotion-budget.md)** and transfers that outlast a reformation, it is still open. Each reformation also restarted the 2 s for which a burst excuses every queue. After a slow member's replacement, that period now continues.
+These are single runs of `measured` on 400 hosts, and none refused a send.
+
+| Seed | The period | Members replaced at, s | Over 150,000 sends/s on average from | Longest wait, s |
+| --- | --- | --- | --- | --- |
+| 1 | Restarts | 3.1, 6.9 | 6.5 s | 2.9 |
+| 1 | Continues | 3.1, 4.1 | 3.5 s | 2.8 |
+| 2 | Continues | 3.5, 4.5, 5.9 | 5 s | 3.5 |
+| 3 | Continues | 3.0, 5.2, 6.5, 7.7 | 5 s, with swings from 122,000 to 190,000. Two daemons were suspended for a missing payload at 7.7 s, which was not traced | 3.4 |
+
+No run had drained its backlog at its end, after 6 to 8 s. The weak members remain the bottleneck: the first leaves after 3 s, the others one at a time, and a successor can be weak too.
+The unit test `burst_ends_after_2_s_although_a_slow_member_is_replaced` covers the detector's part of that change, and no test the planner's.
+
+| Attempt with seed 1 | Result |
+| --- | --- |
+| The rule for late followers also acts in an overload | Identical: it never fired |
+| A member is slow if all of its feeds have 50 ms more queue than the median for 0.4 s | Identical. The ordering comes in bursts, so a feed's queue is often empty when an acknowledgement arrives |
+
+**Not tried.** A relay as a member's first successor, because it has shown the higher rate.
 
 **On 400 real hosts** it is worse than in the model: [no recovery within 20 s](where-the-time-goes.md#the-last-check). That cap also limited the downlinks.

@@ -45,6 +45,11 @@ On 100 hosts, the agreed p99 fell from 99 and 68 to 73 and 64, and the longest w
 The last two runs had 24 such demotions with their warm-ups. In 22, the host had the competing load, or at least 0.6 cores of steal time in that second or the next. The other two had 0.24 and 0.35, and were probably needless.
 In the first run, the rule's trace fired once. So those runs differ in their jumps, and do not compare the variants.
 
+**On 400 real hosts,** one checked pair compared the build with this rule and the safe offers against 19671fec. The safe p99 was 261 instead of 696 ms, and the agreed one 108 instead of 98. No run there has separated the two changes.
+
+- 15 followers were demoted as slow, instead of 7. Eleven had at least 0.45 cores of steal time. One of the others was 0.6 s old, so a new follower is now exempt for 1.3 s.
+- The agreed latency rose in the ordering alone, whose commit took 5.8 / 21 instead of 4.7 / 13 ms. The leader sent about twice as many snapshots, and its host also had 0.14 instead of 0.05 cores of steal time. The pair cannot tell which was the cause.
+
 ## Failed attempts
 
 | Attempt | Result |
@@ -60,7 +65,7 @@ In the first run, the rule's trace fired once. So those runs differ in their jum
 ## Costs, and what remains
 
 - An early demotion has the reason `slow`, without a `SlowReplica` event. The host gets no follower's role for 16 to 32 s, even if its queue would have ended by itself.
-- A new follower that is slow by its pings keeps its role for at least 1.3 s. The leader scans all daemons at each visit of the token, which was not timed.
+- A slow new follower keeps its role for 1.3 s, unless it is lossy or lags by 0.5 s. The leader scans all daemons at each visit of the token, which was not timed.
 - In the traced jumps, the waits rise by a further 40 to 110 ms after the demotion, and are normal 150 to 200 ms after it. The moved leaves fetch their backlog and resubmit their messages, and the former follower reads its own queue. None of that was shortened.
 - A ring member's jump still costs about 2 s of higher latency and a reformation ([bug 2367](bug-2367-roles-move-without-a-fault.md)).
 
