@@ -19,15 +19,10 @@ A drain after a fixed wait for the barrier was rejected on paper: a long series 
 
 **Memory.** Drains are unpaced up to 5/8 of `receive_budget_bytes`, which exceeds a full pool of held events. One client gets at most 7/16, because its backlog file is a second copy within that budget. Above that, a drain continues at the reader's pace.
 
-**Time limits.** A drain that delivers nothing for a time is abandoned, with [`slow_reader`](abandoned-replays.md).
+**Time limits.** A drain is abandoned, with [`slow_reader`](abandoned-replays.md), after `history_ms`, or once no replay of its daemon has advanced for a time. That is `removal_timeout` in a stop, and 3 s in a lost generation, like the wait for a tail.
+The plan's total was `removal_timeout`, which ended drains that still advanced. Five of 420 simulations failed with it. Three of those had another cause: the drain was at its limit of memory, and the reader was blocked in a send. The first guess for them was a round beyond the end of the stores, but every round had succeeded.
 
-| After | Without progress | In total |
-| --- | --- | --- |
-| A signal | `removal_timeout` | `removal_timeout` |
-| `stop --cluster` | `removal_timeout` | `history_ms`, if that is longer |
-| The loss of the generation | 3 s, like a tail | `removal_timeout` |
-
-**A lost generation.** Each survivor serves its part of that history for twice `removal_timeout`, because another can leave one timeout later. The next generation's store has priority in `history_bytes`.
+**A lost generation.** Each survivor serves its part of that history until it has expired. The next generation's store has priority in `history_bytes`.
 A former replica also keeps its list of the daemons, without which a survey would miss the copies on leaves. A client's tail waits for its drain, and the other clients' notices do not.
 A drain there reports no gap: behind a partition, the generation and its history continue, and the client must keep its cursor.
 
@@ -41,5 +36,5 @@ A drain there reports no gap: behind a partition, the generation and its history
 ## Limits
 
 - A daemon whose barrier precedes the signals that end the quorum has no drain. Its clients get `slow_reader`, and then have no daemon to resume on.
-- The survivors' stores must prove the rest complete. Crashed holders can prevent that.
+- The survivors' stores must prove the rest complete. Crashed holders can prevent that, and a round that ends beyond the stores fails as a whole.
 - A replay whose SUBSCRIBE has no position at the loss gets the messages up to its daemon's position, and then `slow_reader`. That daemon was no recipient of later messages, and cannot tell whether any exist.

@@ -65,7 +65,10 @@ impl Output for HostOutput<'_> {
     }
 
     fn get_receive_space(&mut self, client: ClientKey) -> Option<ReceiveSpace> {
-        self.clients.get_receive_space(self.now, self.host, client)
+        let space = self.clients.get_receive_space(self.now, self.host, client)?;
+        let subscriber = self.clients.get_subscriber_mut(self.host, client);
+        subscriber.is_drain_paced = subscriber.is_draining && space.unread_bytes > 0;
+        Some(space)
     }
 
     fn begin_drain(&mut self, client: ClientKey) {

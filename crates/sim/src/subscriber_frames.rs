@@ -61,6 +61,8 @@ pub(crate) struct SubscriberState {
     pub was_blocked: bool,
     /// See `Output::begin_drain`.
     pub is_draining: bool,
+    /// Whether the drain was at its limit of memory in its last check.
+    pub is_drain_paced: bool,
     /// Whether its queue stays full.
     is_stalled: bool,
     /// When it has read the events so far.
@@ -97,6 +99,7 @@ impl Default for SubscriberState {
             is_fast_reader: false,
             was_blocked: false,
             is_draining: false,
+            is_drain_paced: false,
             is_stalled: false,
             lag: Duration::ZERO,
             held_bytes: 0,

@@ -23,10 +23,10 @@ fn unblock_peers(cluster: &TestCluster, index: usize) {
     block_peers(cluster, index, PeerFilter::Only(Vec::new()));
 }
 
-/// Returns a cluster of 3 ring members, 4 followers and 2 leaves, in which no fault of a test causes a removal.
+/// Returns a cluster of 3 ring members, 6 followers and 3 leaves, in which no fault of a test causes a removal.
 fn start_with_followers() -> TestCluster {
-    let roles = ["ring_size=3", "replica_count=7", "shaper.loss_percent=0"];
-    TestCluster::start(9, &[&roles[..], &["removal_timeout_ms=60000", "limits.history_ms=600000"]].concat())
+    let roles = ["ring_size=3", "replica_count=9", "shaper.loss_percent=0"];
+    TestCluster::start(12, &[&roles[..], &["removal_timeout_ms=60000", "limits.history_ms=600000"]].concat())
 }
 
 fn send_messages(sender: &mut Connection, message_count: usize) {
@@ -37,9 +37,9 @@ fn send_messages(sender: &mut Connection, message_count: usize) {
 
 /// Returns the two followers with the largest histories.
 fn find_holders(cluster: &TestCluster) -> Vec<usize> {
-    let mut followers = select_daemons(cluster, Role::Replica, 4, &[]);
+    let mut followers = select_daemons(cluster, Role::Replica, 6, &[]);
     followers.sort_by_cached_key(|&index| cluster.query_metrics(index).protocol.history_bytes);
-    followers.split_off(2)
+    followers.split_off(4)
 }
 
 /// Replays from the oldest position, calls `end_fault` after [`FAULT_DURATION`], and counts the messages.

@@ -15,6 +15,11 @@ use crate::history::Replays;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
+/// After `history_ms`, the messages that a drain still lacks have expired.
+pub(crate) fn compute_max_drain_duration(context: &Context) -> Duration {
+    context.get_absence_limit().max(context.config.tuning.history_duration)
+}
+
 /// The time limits of the drains of one daemon.
 pub(crate) struct DrainTimer {
     started_at: Time,
@@ -29,18 +34,12 @@ impl DrainTimer {
         Self { started_at: context.now, progress: (clients.subscribers.released_bytes, context.now) }
     }
 
-    /// Returns whether the replays in `clients` have delivered nothing for `max_stall`, or the drains have lasted for `max_duration`.
-    pub fn check_timeout(
-        &mut self,
-        context: &mut Context,
-        clients: &ClientTable,
-        max_stall: Duration,
-        max_duration: Duration,
-    ) -> bool {
+    /// Returns whether the replays in `clients` have delivered nothing for `max_stall`, or have reached their total time limit.
+    pub fn check_timeout(&mut self, context: &mut Context, clients: &ClientTable, max_stall: Duration) -> bool {
         if clients.subscribers.released_bytes != self.progress.0 {
             self.progress = (clients.subscribers.released_bytes, context.now);
         }
-        context.check_deadline((self.progress.1 + max_stall).min(self.started_at + max_duration))
+        context.check_deadline((self.progress.1 + max_stall).min(self.started_at + compute_max_drain_duration(context)))
     }
 }
 
@@ -83,7 +82,6 @@ impl LostStreamDrain {
             }
             false
         });
-        let max_duration = context.get_absence_limit();
-        self.timer.check_timeout(context, clients, context.get_duration(Timeouts::TAIL_WAIT), max_duration)
+        self.timer.check_timeout(context, clients, context.get_duration(Timeouts::TAIL_WAIT))
     }
 }

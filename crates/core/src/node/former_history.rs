@@ -8,16 +8,13 @@
 use std::net::SocketAddr;
 
 use crate::Time;
+use crate::clients::drain::compute_max_drain_duration;
 use crate::clients::tail::Tail;
 use crate::format::messages::history::HistoryMessage;
 use crate::history::{Environment, History, HistoryStore, Replays, list_daemons};
 use crate::node::lifecycle::NodeState;
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
-
-/// For how many absence limits a lost generation's reads are served. Another survivor can leave one limit later, and its
-/// drain takes up to one more.
-const SERVICE_DURATION_FACTOR: u32 = 2;
 
 /// What a lost generation's reads and replays need besides the store.
 struct Service {
@@ -27,6 +24,7 @@ struct Service {
     daemons: Vec<(SocketAddr, bool)>,
     /// See [`Environment::reserved_bytes`].
     reserved_bytes: usize,
+    /// Another survivor can leave one absence limit later, and then drains.
     ends_at: Time,
 }
 
@@ -59,7 +57,7 @@ impl FormerHistory {
             followers: delivery.followers,
             daemons: daemons.unwrap_or_default(),
             reserved_bytes: 0,
-            ends_at: context.now + SERVICE_DURATION_FACTOR * context.get_absence_limit(),
+            ends_at: context.now + context.get_absence_limit() + compute_max_drain_duration(context),
         });
         let expires_at = context.now + context.config.tuning.history_duration;
         (service.is_some() || store.get_memory_bytes() > 0)

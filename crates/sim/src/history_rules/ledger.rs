@@ -284,8 +284,10 @@ impl Stores<'_> {
         }
     }
 
-    pub fn get_stream_position(&self, host: HostIndex) -> u64 {
-        self.record.stream_positions.get(&host).copied().unwrap_or(0)
+    /// Whether no message after `position` precedes the end of the stream of `host`.
+    pub fn has_reached_stream_end(&self, host: HostIndex, position: u64) -> bool {
+        let next_position = self.record.message_positions.range(position + 1..).next();
+        next_position.is_none_or(|next| Some(next) > self.record.stream_positions.get(&host))
     }
 
     pub fn is_old(&self, position: u64) -> bool {

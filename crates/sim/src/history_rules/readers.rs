@@ -60,8 +60,9 @@ impl HistoryRules {
         let is_cluster_stop = cluster.iterate_nodes().all(|node| is_ending(node.get_state()));
         let is_replay_possible = !stores.is_old(position + 1) && !stores.is_evicted(position + 1);
         let has_gap = stores.list_missing_after(position).iter().any(|&missing| stores.has_loss_cause(missing));
-        // A drain also includes the events behind the replay.
+        // A drain also includes the events behind the replay. Beyond its memory, it needs a client that reads.
         if (is_replaying || subscriber.is_draining)
+            && !(subscriber.is_drain_paced && subscriber.was_blocked)
             && is_replay_possible
             && (is_cluster_stop && !has_gap || stores.has_survived_ring_loss(position))
         {
@@ -69,7 +70,7 @@ impl HistoryRules {
             let text = format!("lost the rest of its replay in a {cause}, after position {position}");
             let is_unordered = !is_cluster_stop
                 && !self.joined_connections.contains(&index)
-                && position >= stores.get_stream_position(connection.host);
+                && stores.has_reached_stream_end(connection.host, position);
             let kind = if is_unordered { ViolationKind::UnorderedSubscription } else { ViolationKind::AbandonedReplay };
             return Some((kind, text));
         }

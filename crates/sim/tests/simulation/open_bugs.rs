@@ -208,7 +208,7 @@ fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
 #[test]
 #[should_panic(expected = "UnorderedSubscription: ")]
 fn loss_of_the_ring_completes_a_replay_before_its_join() {
-    assert_no_violation(ViolationKind::UnorderedSubscription, &[22, 62, 153]);
+    assert_no_violation(ViolationKind::UnorderedSubscription, &[62, 60_040, 60_098]);
 }
 
 /// Bug 2204.

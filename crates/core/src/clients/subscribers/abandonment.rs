@@ -10,6 +10,7 @@ use crate::clients::delivery::Delivery;
 use crate::clients::drain::DrainTimer;
 use crate::clients::submission::ClientTable;
 use crate::format::record::{RecordType, StopPhase};
+use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
@@ -39,11 +40,10 @@ impl FinalReplays {
             return clients.find_connection(connection_id).is_none();
         }
         let Some(client) = clients.subscribers.iterate_replaying_clients().next() else { return true };
-        let (is_cluster_stop, timeout) = (delivery.stop_phase == StopPhase::Draining, context.get_absence_limit());
-        // After a signal, the generation can continue, and the daemon's clients then wait for its restart.
-        let max_duration = if is_cluster_stop { timeout.max(context.config.tuning.history_duration) } else { timeout };
+        let is_cluster_stop = delivery.stop_phase == StopPhase::Draining;
+        let max_stall = context.get_absence_limit().max(context.get_duration(Timeouts::TAIL_WAIT));
         let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
-        let has_timed_out = timer.check_timeout(context, clients, timeout, max_duration);
+        let has_timed_out = timer.check_timeout(context, clients, max_stall);
         if has_timed_out && is_cluster_stop {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.wake_now();
