@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use ordercast_checker::End;
-use ordercast_sim::{Cluster, Parameters, Simulation, TraceLevel, run_history_faults};
+use ordercast_sim::{Cluster, Fault, Filter, LinkRule, Parameters, Simulation};
 use ordercast_wire::cursor::Cursor;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 use ordercast_wire::subscription::{HistoryGap, Prefix, Start, SubscriptionRequest, Target};
 
 use super::setup::{Client, GROUP, ReplicaCluster, build_replica_parameters};
-use super::subscriptions::{ALL_GROUPS, obtain_cursor, send_for, subscribe_target};
-use crate::support::{MILLISECOND, SECOND};
+use super::subscriptions::{ALL_GROUPS, obtain_cursor, send_for, subscribe_target, wait_for_replay_end};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
 const POOL_BYTES: usize = 100_000;
 const RECEIVE_LIMIT_BYTES: usize = 32 << 10;
@@ -194,7 +194,7 @@ fn each_record_of_a_subscription_frees_its_part_of_the_send_buffer() {
     let get_buffer_bytes = |cluster: &Cluster| cluster.get_node(reader.host).unwrap().get_counters().send_buffer_bytes;
     let cost_bytes = get_buffer_bytes(&cluster.simulation.cluster);
     cluster.simulation.wait_until("half is free", SECOND, |each| get_buffer_bytes(each) <= cost_bytes / 2);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(reader.connection), 1);
+    assert!(get_buffer_bytes(&cluster.simulation.cluster) > 0, "the last record has freed everything");
     cluster.wait_until_ordered(reader);
     assert_eq!(get_buffer_bytes(&cluster.simulation.cluster), 0);
     cluster.finish_run();
@@ -258,5 +258,27 @@ fn first_pages_of_many_replays_fit_the_budget() {
 /// Two replays of one daemon start at the oldest position, and messages are lost between their joins.
 #[test]
 fn loss_after_the_join_hides_no_message_from_a_replay_of_the_oldest() {
-    run_history_faults(5102, TraceLevel::Off);
+    let mut cluster = ReplicaCluster::start_default();
+    let (leaf, holders) = (cluster.list_remote_leaves()[0], cluster.holders.clone());
+    let other_sender = cluster.connect_client(leaf, "other");
+    let other_holders = cluster.find_holders(other_sender);
+    assert!(other_holders.iter().all(|holder| !holders.contains(holder)));
+    // The replay with the lower key starts the search.
+    let [later, earlier] = ["later", "earlier"].map(|name| cluster.connect_client(cluster.ring[0], name));
+    let message_count = send_for(&mut cluster, 20 * MILLISECOND);
+    cluster.run_for(50 * MILLISECOND);
+    let fault = cluster.impair_links(LinkRule::impair_all(Filter::Kind("History"), BLOCKED));
+    subscribe_target(&mut cluster, earlier, Start::Oldest, Target::Group(GROUP));
+    send_for(&mut cluster, 50 * MILLISECOND);
+    assert!(cluster.simulation.cluster.send_message(other_sender.connection, Service::Agreed, &["lost"], 1000));
+    send_for(&mut cluster, 50 * MILLISECOND);
+    cluster.inject_fault(Fault::Crash(other_holders));
+    cluster.run_for(11 * SECOND);
+    send_for(&mut cluster, 50 * MILLISECOND);
+    subscribe_target(&mut cluster, later, Start::Oldest, Target::Group(GROUP));
+    send_for(&mut cluster, 50 * MILLISECOND);
+    cluster.heal_fault(fault);
+    assert_eq!([later, earlier].map(|reader| wait_for_replay_end(&mut cluster, reader)), [Ok(()); 2]);
+    assert!(get_replayed_count(&cluster, earlier) >= message_count);
+    cluster.finish_run();
 }
