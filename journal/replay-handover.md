@@ -53,5 +53,5 @@ A new record for this would need protocol version 9. These two exist in version 
 ## What the tests have found
 
 - With 400 real readers, the first version still lost 180: see [3001](bug-3001-replays-evict-fast-readers.md).
-- The history seed 5102 showed `OmittedHistory`. A daemon's replays from the oldest position share one search, whose result lay after a loss and beyond the join of one of them. That replay then had no message, although its own span ended before the loss. It now gets its own search.
+- The history seed 5102 showed `OmittedHistory`. A daemon's replays from the oldest position share one search, whose result lay after a loss and beyond the join of one of them. That replay then had no message, although its own span ended before the loss. It now gets its own search. The scripted test then showed the converse: that search's result gave the other replay `lost`. So a replay that has failed takes no result of a search with an earlier end.
 - The simulator's clients counted as flushing at all times, so no SUBSCRIBE was ever deferred. They now do not flush after that request.

@@ -345,7 +345,7 @@ impl Replays {
         let (is_conclusive, is_available) = (search.is_conclusive, environment.is_available);
         for replay in self.replays.values_mut().filter(|replay| replay.needs_start) {
             replay.served_number = self.round_number;
-            if next_span.is_none() && search.applies_to(replay.span.through) {
+            if next_span.is_none() && search.applies_to(replay.span.through, replay.failure.is_some()) {
                 replay.set_start(
                     context,
                     position,

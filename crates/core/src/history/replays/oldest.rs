@@ -45,8 +45,9 @@ impl OldestSearch {
     }
 
     /// Whether the result holds for a replay that ends at `through`. A loss after that end can hide its messages.
-    pub fn applies_to(&self, through: u64) -> bool {
-        self.position < through || self.through <= through
+    /// If the replay `has_failed`, a search with an earlier end can have missed the loss that has caused that.
+    pub fn applies_to(&self, through: u64, has_failed: bool) -> bool {
+        if self.through < through { !has_failed } else { self.position < through || self.through == through }
     }
 
     pub fn record_success(&mut self, span: Span) {
