@@ -89,7 +89,7 @@ impl Sequencer {
     }
 
     /// A needless move costs only a catch-up, so it can come long before the suspension. The moved daemons then catch up,
-    /// and show their own silence, while that of the follower is still measured. See `journal/early-relief.md`.
+    /// and show their own silence, while that of the follower is still measured. See `journal/early-moves.md`.
     pub(in crate::sequencer) fn relieve_followers(&mut self, attachments: &[Attachment]) {
         let mut slots = DaemonSet::default();
         for &attachment @ Attachment { slot, .. } in attachments {
