@@ -53,6 +53,8 @@ pub(super) struct Read {
     /// The encoded entries of all pages.
     pub entries: Vec<u8>,
     pending: Option<PendingRequest>,
+    /// The last request, from its timeout until the next one. It occupies no window, but can still be in the source's queue.
+    overdue: Option<PendingRequest>,
     /// The time of the last timeout.
     timed_out_at: Time,
     /// See [`PathSample::delay`]. It ends at the last page.
@@ -80,6 +82,7 @@ impl Read {
             end: PageEnd { position, skipped_bytes: 0, chain_sum: 0, last_message_position: None, queue_delay },
             entries: Vec::new(),
             pending: None,
+            overdue: None,
             timed_out_at: Time(0),
             path_delay: Duration::ZERO,
             timeout_delay: Duration::ZERO,
@@ -96,7 +99,7 @@ impl Read {
 
     /// Whether this read waits for the reply to the request `id`.
     pub fn is_awaiting(&self, id: RequestId) -> bool {
-        self.id == id && self.pending.is_some()
+        self.id == id && (self.pending.is_some() || self.overdue.is_some())
     }
 
     pub fn get_path_sample(&self) -> PathSample {
@@ -120,7 +123,7 @@ impl Read {
         let has_advanced = std::mem::replace(&mut self.missing_index, first_index) != first_index;
         self.timeout_count = if has_advanced { 0 } else { self.timeout_count + 1 };
         self.has_failed |= self.has_timed_out();
-        self.pending.take().map(|request| request.sent_at)
+        self.pending.take().or(self.overdue.take()).map(|request| request.sent_at)
     }
 
     /// `part` is for the request that this read [awaits](Self::is_awaiting).
@@ -132,7 +135,9 @@ impl Read {
     }
 
     fn add_part(&mut self, context: &mut Context, window: &mut Window, part: ReplyPart) -> Result<(), Malformed> {
-        let PendingRequest { sent_at, loss_at, parts, .. } = self.pending.as_mut().ok_or(Malformed)?;
+        let is_overdue = self.pending.is_none();
+        let awaited = if is_overdue { &mut self.overdue } else { &mut self.pending };
+        let PendingRequest { sent_at, loss_at, parts, .. } = awaited.as_mut().ok_or(Malformed)?;
         // A reply is one batch, so only reordering delays a part beyond the last. Repeated losses get the full backoff.
         if part.index.checked_add(1) == Some(part.count) && self.timeout_count < SHORT_TIMEOUT_COUNT {
             let wait = (context.now - *sent_at).max(self.round_trip).max(MIN_REORDERING_WAIT) + window.mean_delay;
@@ -140,7 +145,7 @@ impl Read {
         }
         parts.resize(part.count.into(), Vec::new());
         *parts.get_mut(usize::from(part.index)).ok_or(Malformed)? = part.bytes;
-        let Some(request) = self.pending.take_if(|request| !request.parts.iter().any(Vec::is_empty)) else {
+        let Some(request) = awaited.take_if(|request| !request.parts.iter().any(Vec::is_empty)) else {
             return Ok(());
         };
         let reply = request.parts.concat();
@@ -152,7 +157,9 @@ impl Read {
         let round_trip = (context.now - request.sent_at).saturating_sub(end.queue_delay);
         self.round_trip = self.round_trip.min(round_trip);
         let delays = [round_trip - self.round_trip, end.queue_delay];
-        self.path_delay += delays[0] + std::mem::take(&mut self.timeout_delay);
+        // The last timeout of an overdue request is a part of its round trip, or of its wait at the source.
+        let last_timeout = (self.timed_out_at - request.sent_at) * u32::from(is_overdue);
+        self.path_delay += delays[0] + std::mem::take(&mut self.timeout_delay).saturating_sub(last_timeout);
         window.record_reply(context.now, request.sent_at, request.max_bytes, delays);
         if self.source != context.config.address {
             window.budget.spend_bytes(
@@ -168,7 +175,8 @@ impl Read {
     }
 
     fn poll_timeout(&mut self, context: &mut Context, window: &mut Window) {
-        let delay = 3 * self.round_trip + 2 * (self.end.queue_delay + window.mean_delay) + self.overload_delay;
+        let queue_delay = self.end.queue_delay.max(window.peak_queue_delay.get_delay(context.now));
+        let delay = 3 * self.round_trip + 2 * (queue_delay + window.mean_delay) + self.overload_delay;
         let timeout = context.get_duration(Timeouts::HISTORY_READ_TIMEOUT) + delay;
         let timeout = timeout * (1 << self.timeout_count.saturating_sub(SHORT_TIMEOUT_COUNT));
         let is_due =
@@ -179,11 +187,13 @@ impl Read {
             self.timed_out_at = context.now;
             self.has_failed |= self.has_timed_out();
             window.record_timeout(context.now, request.sent_at);
+            self.overdue = Some(request);
         }
     }
 
     fn send_request(&mut self, context: &mut Context, outbox: &mut Outbox, selection: &Selection, max_bytes: usize) {
         self.id.request_count += 1;
+        self.overdue = None;
         self.pending =
             Some(PendingRequest { sent_at: context.now, loss_at: Time::NEVER, max_bytes, parts: Vec::new() });
         let request = ReadRequest {
@@ -225,3 +235,6 @@ pub(super) fn poll_reads(
         read.poll_timeout(context, window);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,6 +14,7 @@ use super::outbox::Outbox;
 use super::reads::{PathSample, Read, poll_reads};
 use super::segment::{Entry, compute_link};
 use super::window::{Window, count_pages_in_flight};
+use crate::Time;
 use crate::format::connection_record::MAX_PREFIXES_PER_CONNECTION;
 use crate::format::datagram::Malformed;
 use crate::format::message_checksum::{is_message_checksum_valid, split_message_checksum};
@@ -73,6 +74,7 @@ pub(super) struct Round {
     pub reads: Vec<Read>,
     /// Those of the complete reads.
     path_samples: Vec<PathSample>,
+    started_at: Time,
     has_complete_directory: bool,
     chain_sum: u64,
     last_message_position: Option<u64>,
@@ -183,6 +185,7 @@ impl Round {
             upload,
             reads,
             path_samples: Vec::new(),
+            started_at: context.now,
             has_complete_directory,
             chain_sum: 0,
             last_message_position: None,
@@ -226,8 +229,10 @@ impl Round {
     }
 
     /// Returns the source of an incomplete read that is slow. A read with under half of its bytes is no reference.
+    /// An exclusion repeats the whole round, so that source must have caused half of the round's duration.
     pub fn find_slow_source(&self, context: &Context) -> Option<SocketAddr> {
         let min_delay = SLOW_TIMEOUT_COUNT * context.get_duration(Timeouts::HISTORY_READ_TIMEOUT);
+        let min_delay = min_delay.max((context.now - self.started_at) / 2);
         let samples = self.reads.iter().map(Read::get_path_sample);
         let has_faster_reference = |sample: &PathSample| {
             samples.clone().chain(self.path_samples.iter().copied()).any(|reference| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::budget::Budget;
 use crate::Time;
+use crate::base::peak_delay::PeakDelay;
 
 /// The limit of the entries in one reply.
 pub(super) const MAX_PAGE_BYTES: usize = 32 << 10;
@@ -56,6 +57,8 @@ pub(super) struct Window {
     base_delay: Duration,
     /// The recent mean of the whole delay. It extends the timeouts, because a path's shortest round trip can be far below its usual one.
     pub mean_delay: Duration,
+    /// The longest recent wait at any source. It extends the timeouts too, because a new read does not know its source's queue.
+    pub peak_queue_delay: PeakDelay,
     step: Step,
     trend: Trend,
     /// The last late step. Only later requests show the effect of the present size.
@@ -74,6 +77,7 @@ impl Window {
             bytes_per_second,
             base_delay: Duration::ZERO,
             mean_delay: Duration::ZERO,
+            peak_queue_delay: PeakDelay::default(),
             step: Step::default(),
             trend: Trend::Growing,
             late_at: Time(0),
@@ -96,6 +100,7 @@ impl Window {
     /// server, and that wait.
     pub fn record_reply(&mut self, now: Time, sent_at: Time, page_bytes: usize, delays: [Duration; 2]) {
         self.mean_delay = (7 * self.mean_delay + delays[0]) / 8;
+        self.peak_queue_delay.record_delay(now, delays[1]);
         if sent_at < self.late_at {
             return;
         }
