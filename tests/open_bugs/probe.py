@@ -1,6 +1,5 @@
 """A client that measures the latency of its own messages."""
 
-import statistics
 import struct
 import threading
 import time
@@ -8,7 +7,6 @@ from contextlib import suppress
 
 import ordercast
 from cluster import connect_library
-from harness import SetupError
 
 
 class Probe:
@@ -43,10 +41,3 @@ class Probe:
 
     def get_max_wait_s(self):
         return max([*self.latencies_s, time.monotonic() - self.last_delivery_at])
-
-    def measure_median_ms(self, duration_s):
-        first_index = len(self.latencies_s)
-        time.sleep(duration_s)
-        if not (latencies_s := self.latencies_s[first_index:]):
-            raise SetupError(f"no message was delivered within {duration_s} s; end_error = {self.end_error!r}")
-        return 1000 * statistics.median(latencies_s)
