@@ -45,10 +45,14 @@ On 100 hosts, the agreed p99 fell from 99 and 68 to 73 and 64, and the longest w
 The last two runs had 24 such demotions with their warm-ups. In 22, the host had the competing load, or at least 0.6 cores of steal time in that second or the next. The other two had 0.24 and 0.35, and were probably needless.
 In the first run, the rule's trace fired once. So those runs differ in their jumps, and do not compare the variants.
 
-**On 400 real hosts,** one checked pair compared the build with this rule and the safe offers against 19671fec. The safe p99 was 261 instead of 696 ms, and the agreed one 108 instead of 98. No run there has separated the two changes.
+**On 400 real hosts,** one checked pair compared the build with this rule and the safe offers against 19671fec. The safe p99 was 261 instead of 696 ms, and the agreed one 108 instead of 98.
 
 - 15 followers were demoted as slow, instead of 7. Eleven had at least 0.45 cores of steal time. One of the others was 0.6 s old, so a new follower is now exempt for 1.3 s.
 - The agreed latency rose in the ordering alone, whose commit took 5.8 / 21 instead of 4.7 / 13 ms. The leader sent about twice as many snapshots, and its host also had 0.14 instead of 0.05 cores of steal time. The pair cannot tell which was the cause.
+
+Later, with nearly twice the steal time, a run without the rule had 124 / 492 ms at the p99, and 4 demotions. One with the rule had 124 / 360 and 10, but also 150 replicas. Both replaced a member and so failed the checker. No run on real hosts has the rule as its only difference, together with equal jumps.
+
+**In an overload** of the 100 modeled hosts, at 170,000 sends/s for 4 s and without bursts, seeds 21 and 22 had 2 and 1 demotions as slow, and no violation. Before these changes, seed 22 had none. Whether the pings or the early rule caused them was not traced.
 
 ## Failed attempts
 
