@@ -260,14 +260,16 @@ fn tail_has_no_message_from_before_a_join() {
 
 #[test]
 fn tail_has_no_message_that_the_removal_of_its_origin_has_discarded() {
-    let mut setup = start_with_held_message();
+    let mut setup = Setup::new();
+    // After a later suspension, the admission of the origin's next process would wait for a release.
+    let pause = setup.simulation.cluster.inject_fault(Fault::Pause(vec![setup.leaves[1]]));
+    setup.simulation.run_for(400 * MILLISECOND);
+    setup.simulation.cluster.heal_fault(pause);
+    setup.simulation.run_for(10 * MILLISECOND);
+    setup.block_acknowledgements(5..6);
+    setup.send_message(0, "g0");
     setup.send_message(1, "g0");
     setup.simulation.cluster.restart_daemons(&setup.leaves[1..2]);
-    // Before each suspension, a further leaf stops acknowledging, so that nothing is released.
-    setup.simulation.run_for(50 * MILLISECOND);
-    setup.block_acknowledgements(4..5);
-    setup.simulation.run_for(75 * MILLISECOND);
-    setup.block_acknowledgements(3..4);
     let is_removal = |event: &Event| matches!(event, Event::Removal { .. });
     setup.simulation.run_until_trigger(Trigger::Event(is_removal), SECOND).expect("the origin is removed");
     setup.send_message(0, "g0");
