@@ -16,11 +16,13 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The smallest ring](ring-redundancy.md)
 - [Replacing a ring member](member-replacement.md)
 - [Safe payloads and wide groups: direct, relayed or multicast](safe-payloads.md)
+- [A second path for safe payloads](safe-offers.md)
 
 ## Replicas and payloads
 
 - [Replicas](replicas.md)
 - [The number of followers, and their tree](follower-count.md)
+- [What a follower sends, and whether less would help](follower-traffic.md)
 - [Who chooses a leaf's upstream](upstream-assignment.md)
 - [The extra replica gets each batch together with the backups](extra-replica.md)
 - [Columns follow the failure domains](columns-and-zones.md)
@@ -35,11 +37,13 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 
 - [The survivors' exchange of their last safe messages](tail-exchange.md)
 - [One score for slow replicas](one-detector.md)
+- [One budget for demotions, and an early rule for late followers](demotion-budget.md)
 - [Late leaves](late-leaves.md)
 - [One clock for the failure detectors](detector-clock.md)
 - [The cost of a silent replica](failover.md)
 - [What a fault costs after it is detected](fault-recovery.md)
 - [Failures with followers](follower-failures.md)
+- [The daemons of a silent follower move before its suspension](early-moves.md)
 - [One stalled host should delay few messages](stalled-hosts.md)
 - [A daemon that is restored from a memory snapshot](snapshot-restore.md)
 
@@ -72,6 +76,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The transport for bulk data](transport.md)
 - [UDP transport](udp-transport.md)
 - [One clock for each link](link-clock.md)
+- [A stream's window covers a stall of its leaf](stall-window.md)
 - [Less work for the busiest hosts](busiest-hosts.md)
 - [Batches on a host without an idle core](cpu-contention.md)
 - [Keepalives on idle paths](keepalives.md)
@@ -87,12 +92,15 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The history and its replay](history.md)
 - [The handover of the history in a stop](history-handover.md)
 - [Replays that a stop or a failure abandons](abandoned-replays.md)
+- [A replay drains into the client's backlog](replay-drain.md)
 - [Who owns the cursor, the members and the denials](stream-state-ownership.md)
 - [The client frames of resumption, resending and prefixes](resumption-frames.md)
 - [Resumption in the libraries, the checker and the benchmark](resuming-clients.md)
 - [From a replay to the live events](replay-and-join.md)
+- [The live events behind a replay](replay-handover.md)
 - [Prefix subscriptions](prefix-subscriptions.md)
 - [The outcome of an ended connection's requests](request-outcomes.md)
+- [Leaves that outlast a connection](ordered-leaves.md)
 
 ## Clients
 
