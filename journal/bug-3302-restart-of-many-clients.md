@@ -1,4 +1,4 @@
-# 3302: the restart of many clients slows all others
+# 3302: the restart of many clients slows all others (partly fixed)
 
 **Found by** a benchmark on 400 hosts at 150,000 sends/s, in one run of a model.
 
@@ -35,10 +35,27 @@ The last run had no reformation, and one demotion as slow. On 100 real hosts wit
 | Pacing by the deliveries on each daemon | Rejected on paper. A rate that suits 400 loaded hosts would slow three idle ones a hundredfold |
 | The sequencer defers joins | Rejected on paper. It needs replicated state, and would not work at version 8 |
 | A survey has only 6 requests in flight | **Wrong guess:** that the 40,000 inventory requests cause the remaining peak. It was 401 / 438 with that and 406 / 415 without, on `--few-groups`. Dropped |
-| A lower rate of replays on ring members or lagging replicas, and a larger window | Not built. After the first 0.5 s, the replays add only about 30 ms to the longest waits |
+| A lower rate of replays on ring members or lagging replicas, and a larger window | Not built. The sources' rate limits the replays, so a larger window gains nothing. By calculation, members at 8 MiB/s would need over 20 s for a zone's safe messages |
 
 **Cost.** When that many clients exit, the last views come about 1 s later, also those of an election. When they start, a join and its connection's later requests wait for up to about 2 s. A single daemon needs about 8 round trips for 400 joins instead of one or two.
 
-**What remains.** The peak at the restart lasts 0.5 s. Its probable cause is the records that change no membership, such as each replay's query of its position, which no window limits. That was not isolated.
+## On 400 hosts
 
-**Tests.** Both of `client_restarts.rs` fail without their change. The unit tests of `change_window.rs` and `sharing_tests.rs` cover the limits.
+One run with both changes had a p99 of 182 / 291 ms during the exits. After the restart it was 570 to 940 ms for 4 s, so **the target of 300 ms was missed,** and a member was replaced.
+That member had 0.4 to 1.0 cores of steal time from before the restart, and the peak ended with its replacement. One run cannot separate that from the restart's load, which added 0.12 to 0.2 cores to a follower's daemon.
+
+The replays needed 26 s. The sources served 3.3 GB in 16 s, of which the clients got 0.13. The model on `bursts` with `--few-groups` showed the same, and a trace of its rounds gave the cause.
+A first request timed out in its source's queue, and the reader then discarded the reply. Those timeouts also counted as the path's delay, so it discarded whole rounds for a slow source.
+
+| Variant | All 15,000 clients are live after |
+| --- | --- |
+| Before | Only 36% after 8.9 s. The sources had served 1,461 MiB for 281 |
+| A slow source must have caused half of the round's duration | 5.5 s |
+| A late reply counts, and the wait at any source extends all timeouts | 3.7 s |
+| **Both** | 3.7 s. The sources served no more than the rounds used |
+
+**Wrong guess:** that the followers served a quarter of their rate. They sent as much once the load had ended, and their scans used the rest. These changes have not run on real hosts yet.
+
+**What remains.** In the model, the peak at the restart lasts 0.5 s. Its probable cause is the records that change no membership, such as each replay's query of its position, which no window limits. That was not isolated.
+
+**Tests.** Both of `client_restarts.rs` fail without their change. The unit tests of `change_window.rs` and `sharing_tests.rs` cover the limits. Each of `history/reads/tests.rs` fails without its rule. None covers the half of a round's duration.

@@ -42,6 +42,14 @@ With the demotion budget and the offers of safe payloads, one run each on `conte
 | Ten daemons crash | 2 | 407 / 472 |
 | A member stops | 6 | 220 / 234 |
 
+On 400 real hosts with 115 cores of steal time, one checked run had these. **It misses 600 ms** in five of the six faults, and no run compares the two builds on the same hosts.
+
+| A follower pauses | A member pauses | It crashes | It stops | Ten are cut off | Ten crash |
+| --- | --- | --- | --- | --- | --- |
+| 817 / 838 | 563 / 655 | 1,090 / 1,300 | 377 / 400 | 678 / 703 | 596 / 628 |
+
+A second without any fault had a p99 of 754 ms, and 25 followers were demoted as slow. The wait of the crash came 3 s after it, when another member with a core of steal time was excluded. The second of the crash itself had a p99 of 305 / 477.
+
 ## What stands in the way
 
 - A member, a follower and one of its leaves that fail together still take three detections in series: 145, 80 and 220 ms. Each change then restarts the safe round, which takes 130 ms beside the views.
