@@ -24,7 +24,7 @@ An origin learns the largest backlog of each page of its release pass, and repor
 **Mistakes.** The decision first used the size at the next timer tick. The fetches of a catch-up had raised that again, so the daemon was removed 30 ms after its return. It now uses what the compaction has kept.
 The interval between compactions was chosen at the start of the previous one. After discarded copies it was the long one, and `retention_overshoot` reached 46 MiB under a limit of 32. It now follows the present size, and three runs reached 26 to 37 MiB.
 
-**Limit.** Daemons whose backlogs are on the same replica still share its limit, as all do without followers. A removed daemon then needs at least as much of it as any that stays.
+**Limit.** Daemons whose backlogs are on the same replica still share its limit, as all do without followers. A removed daemon then needs at least as much of it as any that stays. `tests/open_bugs/bug_2002_backlogs_share_retention_bytes.py` is the expected failure.
 
 **Cost.** One lookup in the payload table for each archived item, and again in each compaction. The normal path archives nothing. A payload that is fetched counts at once, as an estimate that the next compaction corrects.
 

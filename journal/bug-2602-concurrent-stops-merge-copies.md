@@ -9,3 +9,5 @@
 **Fix.** A sender repeats that test with the inventory that confirms its copy. [The handover](history-handover.md) has the argument and the cost.
 
 **Test.** `concurrent_stops_leave_commit_copies_on_distinct_daemons` runs at versions 8 and 9, and fails without the fix.
+
+**Open.** The choice of a target ignores failure domains. `tests/open_bugs/bug_2602_stop_copies_history_into_one_domain.py` is the expected failure.

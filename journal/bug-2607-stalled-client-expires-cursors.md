@@ -10,6 +10,6 @@
 
 **Cost.** On such a daemon, a paused client without a file has 15 s instead of 60 s, and then gets `slow_reader`.
 
-**Limit.** A leaf does not know the replicas' reach, so it uses its own `history_ms`.
+**Limit.** A leaf does not know the replicas' reach, so it uses its own `history_ms`. `tests/open_bugs/bug_2607_stalled_client_expires_cursor_on_leaf.py` is the expected failure.
 
 **Test.** `stalled_client_does_not_expire_the_cursor_of_another` fails without the fix.

@@ -11,3 +11,4 @@
 Reading the libraries showed a second path to the same symptom. Without a connection, `flush` returned at once if the client had no group left, although the leave of its last group was not ordered. It now waits for that.
 
 **Tests.** `clients/conformance/test_resumed_leaves.py` runs in every library. `history/leaves.rs` of the simulator covers another daemon, a subscription of three records, version 8 and the raise. The rule `UndoneLeave` now fails a run.
+At version 8 the bug remains, and `tests/open_bugs/bug_3107_version_8_undoes_leave.py` is its expected failure.

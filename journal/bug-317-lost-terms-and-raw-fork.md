@@ -16,7 +16,7 @@
 
 **Another PID namespace.** The first fix assumed that the daemon cannot check a process without an id. `SO_PEERPIDFD` gives it a descriptor for that process, at three system calls for each such connection and heartbeat.
 
-**Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, and an exit whose process id is reused within one heartbeat.
+**Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, and an exit whose process id is reused within one heartbeat. `tests/open_bugs/bug_317_exec_beside_raw_child_keeps_member.py` is the expected failure for the first.
 A pidfd from the client would let a passed descriptor block the daemon again (bug 206).
 
 **Failed attempt.** A child inherits no `fcntl` lock, so in a Python prototype a process locked a memfd that its observer checked. That detected both an exit and an `exec` beside a raw child.

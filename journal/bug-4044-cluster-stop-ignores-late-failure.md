@@ -18,3 +18,4 @@ A daemon whose stop has discarded any client's events now reports the phase `Clo
 Exiting without the last report would work there too, but the others would wait for `removal_timeout`, and could lose their ring.
 
 **Tests.** `cluster_stop_waits_for_the_backlog_of_another_daemon`, `cluster_stop_fails_if_a_daemon_crashes_with_a_backlog` and `cluster_stop_fails_if_a_stalled_client_loses_its_backlog` fail without the fix.
+`tests/open_bugs/bug_4044_version_8_stop_misses_stalled_client.py` is the expected failure at version 8.

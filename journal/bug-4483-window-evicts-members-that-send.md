@@ -11,3 +11,4 @@
 **Why not for every client.** A resuming worker in a burst of 100 MB is evicted and loses nothing, which is the fix of bug 3101. The error would end it. The daemon cannot tell that worker from a program that waits for the error, so a resuming program that gets only other clients' messages must receive between its requests.
 
 **Test.** `reader_that_receives_only_at_a_full_buffer_is_not_evicted`.
+`tests/open_bugs/bug_4483_resuming_client_gets_no_full_buffer_error.py` is the expected failure for a resuming client, and `tests/open_bugs/bug_4483_paused_replay_gets_no_full_buffer_error.py` for one that receives nothing of a replay for `history_ms`.

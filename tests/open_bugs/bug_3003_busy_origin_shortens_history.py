@@ -8,7 +8,7 @@ import time
 
 from cluster import Cluster, connect_client
 from harness import SetupError, run_script, sleep_until
-from socket_client import GAP_NAMES, HISTORY_UNAVAILABLE, PROGRESS, REPLAYED, encode_send, encode_subscribe
+from socket_client import encode_send
 
 BATCH, BATCH_COUNT, GAP_S = [encode_send("other", bytes(10_000))] * 50, 300, 25
 
@@ -23,11 +23,7 @@ def check_promise(executable, is_control):
         senders[number % len(senders)].confirm_requests(*BATCH, encode_send("truck/1", b"update"))
     if (gap_s := time.monotonic() - started_at) > 55:
         raise SetupError(f"the sends took {gap_s:.0f} s, which is too close to history_ms")
-    successor, replayed_count, gap = connect_client(followers[-1]), 0, None
-    successor.write_requests(encode_subscribe(["truck/1"], cursor=cursor))
-    while (frame := successor.read_frame(20)) and (frame[0] != PROGRESS or frame[1][8]):
-        replayed_count += frame[0] == REPLAYED
-        gap = GAP_NAMES[frame[1][0]] if frame[0] == HISTORY_UNAVAILABLE else gap
+    replayed_count, gap = connect_client(followers[-1]).replay_group("truck/1", cursor)
     return replayed_count == BATCH_COUNT and not gap, (
         f"after {gap_s:.0f} s, {replayed_count} of {BATCH_COUNT} messages were replayed; history_unavailable = {gap}"
     )

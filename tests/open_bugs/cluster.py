@@ -44,6 +44,12 @@ def read_status(index):
         return {}
 
 
+def list_history_holders(indexes, min_bytes):
+    """Returns the daemons among `indexes` whose history has at least `min_bytes`."""
+    metrics = {index: query_daemon(get_socket_path(index), "metrics") for index in indexes}
+    return [index for index in indexes if metrics[index]["protocol"]["history_bytes"] >= min_bytes]
+
+
 def list_ring_members(index):
     return [int(name[1:]) for name in wait_until("a ring", lambda: read_status(index).get("ring"))]
 

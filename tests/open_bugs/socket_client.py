@@ -126,3 +126,14 @@ class Client:
     def send_backlog(self, group, megabyte_count):
         for _ in range(megabyte_count):
             self.confirm_requests(*[encode_send(group, bytes(10_000))] * 100)
+
+    def replay_group(self, group, cursor):
+        """Returns the number of replayed messages after `cursor`, and the reason of a HISTORY_UNAVAILABLE or None."""
+        self.write_requests(encode_subscribe([group], cursor=cursor))
+        replayed_count, gap = 0, None
+        while frame := self.read_frame(60):
+            if frame[0] == PROGRESS and not frame[1][8]:
+                return replayed_count, gap
+            replayed_count += frame[0] == REPLAYED
+            gap = GAP_NAMES[frame[1][0]] if frame[0] == HISTORY_UNAVAILABLE else gap
+        raise SetupError(f"the replay of {group} did not end")
