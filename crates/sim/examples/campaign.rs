@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use ordercast_core::status::{DemotionReason, Event};
 use ordercast_sim::{
-    Report, TraceLevel, ViolationKind, run_eligible_non_voters, run_history_faults, run_operations, run_ring_loss,
-    run_seed,
+    FIRST_SEED_AT_VERSION_8, Report, TraceLevel, ViolationKind, run_eligible_non_voters, run_history_faults,
+    run_operations, run_ring_loss, run_seed,
 };
 
 /// Runs the simulator on a range of seeds.
@@ -39,6 +39,9 @@ struct Arguments {
     /// Runs faults around replays, at the limits of a scaled history, instead.
     #[arg(long, conflicts_with_all = ["operations", "ring_loss", "non_voters"])]
     history: bool,
+    /// Adds 8,000,000,000,000 to the seeds. Those runs start at protocol version 8, and a third of them raise it under load.
+    #[arg(long, conflicts_with = "history")]
+    version_8: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -117,6 +120,7 @@ fn main() -> ExitCode {
     } else {
         run_seed
     };
+    let first_seed = arguments.first + if arguments.version_8 { FIRST_SEED_AT_VERSION_8 } else { 0 };
     if arguments.count > 1 {
         // Each failure gets one line for each kind of violation, below.
         std::panic::set_hook(Box::new(|_| {}));
@@ -126,7 +130,7 @@ fn main() -> ExitCode {
         while let index = next_index.fetch_add(1, Ordering::Relaxed)
             && index < arguments.count
         {
-            let (seed, seed_start) = (arguments.first + index * arguments.step, Instant::now());
+            let (seed, seed_start) = (first_seed + index * arguments.step, Instant::now());
             let result = std::panic::catch_unwind(|| run_simulation(seed, trace_level));
             let mut totals = totals.lock().expect("no thread panics with the lock");
             totals.slowest_run = totals.slowest_run.max((seed_start.elapsed(), seed));

@@ -31,6 +31,7 @@ mod parameters;
 mod payload;
 mod payload_losses;
 mod process;
+mod protocol_versions;
 mod quorum_faults;
 mod random;
 mod random_faults;
@@ -64,6 +65,7 @@ pub use network::{
 };
 pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};
+pub use protocol_versions::FIRST_SEED_AT_VERSION_8;
 pub use random_run::{run_eligible_non_voters, run_seed, run_seed_with_bulk_clients};
 pub use ring_loss::run_ring_loss;
 pub use simulation::{Report, Simulation};

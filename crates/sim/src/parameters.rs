@@ -50,6 +50,8 @@ pub struct Parameters {
     pub receive_budget_bytes: Option<usize>,
     /// Divides the part of that for the events behind replays, so that more of them need a refill.
     pub replay_pool_divisor: usize,
+    /// The time from the start of the workload until every host reloads with protocol version 9.
+    pub version_raise_delay: Option<Duration>,
     pub trace_level: TraceLevel,
 }
 
@@ -74,6 +76,7 @@ impl Parameters {
             subscriber_count: 0,
             receive_budget_bytes: None,
             replay_pool_divisor: 1,
+            version_raise_delay: None,
             trace_level: TraceLevel::Off,
         }
     }

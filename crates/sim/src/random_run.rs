@@ -8,6 +8,7 @@ use ordercast_core::{Settings, Tuning};
 use crate::founding_faults::run_founding_faults;
 use crate::host_speeds::has_random_speeds;
 use crate::operations::run_procedures;
+use crate::protocol_versions::select_protocol_version;
 use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
@@ -51,6 +52,7 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     parameters.tuning.replica_count = draw_replica_count(&mut Rng::with_seed(!seed), parameters.host_count);
     parameters.has_random_speeds = has_random_speeds(seed);
     parameters.subscriber_count = get_subscriber_count(seed);
+    select_protocol_version(seed, &mut parameters);
     let bulk_client_count = if has_bulk_clients { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);
@@ -82,6 +84,7 @@ pub fn run_eligible_non_voters(seed: u64, trace_level: TraceLevel) -> Report {
         .map(|parameters| Parameters { seed, trace_level, has_random_speeds: has_random_speeds(seed), ..parameters })
         .expect("the iterator is infinite");
     parameters.tuning.is_replica_eligible = true;
+    select_protocol_version(seed, &mut parameters);
     if seed % 3 == 1 {
         return run_replica_faults(rng, parameters);
     }

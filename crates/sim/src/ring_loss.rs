@@ -9,6 +9,7 @@ use ordercast_checker::RingLoss;
 use ordercast_core::Time;
 use ordercast_core::status::Event;
 
+use crate::protocol_versions::select_protocol_version;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset};
 use crate::random_run::ReplayHint;
 use crate::subscribers::get_subscriber_count;
@@ -87,6 +88,8 @@ pub fn run_ring_loss(seed: u64, trace_level: TraceLevel) -> Report {
     }
     simulation.run_for(draw_log_duration(rng, Duration::from_micros(10), Duration::from_millis(30)));
     let lost_at = simulation.cluster.get_time();
+    let has_tail_exchange =
+        survivors.iter().all(|&host| simulation.cluster.get_status(host).settings.protocol_version > 8);
     let late_pause = (kind == LossKind::LateSurvivor).then(|| {
         simulation.record_late_survivor(survivors[0]);
         simulation.cluster.inject_fault(Fault::Pause(vec![survivors[0]]))
@@ -114,7 +117,10 @@ pub fn run_ring_loss(seed: u64, trace_level: TraceLevel) -> Report {
     unaware_survivors.retain(|host| survivors.contains(host));
     unaware_survivors.iter().for_each(|&host| simulation.record_late_survivor(host));
     let has_majority = kind != LossKind::Majority && unaware_survivors.is_empty();
-    simulation.record_ring_loss(lost_at, &survivors, has_majority);
+    // The other kinds need the exchange of the survivors' logs, which protocol version 8 lacks (bugs 109 and 2500).
+    if has_tail_exchange || kind == LossKind::Minority {
+        simulation.record_ring_loss(lost_at, &survivors, has_majority);
+    }
     simulation.finish_run()
 }
 
@@ -132,6 +138,7 @@ fn start_cluster(rng: &mut Rng, seed: u64, kind: LossKind, trace_level: TraceLev
     if kind == LossKind::MinorityWithNonVoters || (kind != LossKind::Minority && rng.bool()) {
         parameters.host_count += rng.usize(2..=12);
     }
+    select_protocol_version(seed, &mut parameters);
     let mut simulation = Simulation::form_cluster(parameters);
     simulation.wait_until_replicated(replica_count);
     simulation.run_for(Duration::from_millis(400));

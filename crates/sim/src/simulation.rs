@@ -40,6 +40,7 @@ pub struct Report {
 pub struct Simulation {
     pub cluster: Cluster,
     workload: Option<Workload>,
+    workload_start_time: Time,
     pub(crate) ring_losses: Vec<RingLoss>,
     /// The survivors that may get a payload after its delivery on another daemon.
     pub(crate) late_survivors: Vec<HostIndex>,
@@ -53,6 +54,7 @@ impl Simulation {
         Self {
             cluster: Cluster::new(parameters, rng),
             workload: None,
+            workload_start_time: Time(0),
             ring_losses: Vec::new(),
             late_survivors: Vec::new(),
         }
@@ -81,6 +83,7 @@ impl Simulation {
 
     pub fn start_workload(&mut self, parameters: WorkloadParameters) {
         trace!(self.cluster.parameters.trace_level, Events, self.cluster.now, "{parameters:?}");
+        self.workload_start_time = self.cluster.now;
         self.workload = Some(Workload::new(parameters, &mut self.cluster));
     }
 
@@ -118,6 +121,7 @@ impl Simulation {
                 return;
             }
             workload.run_operation(&mut self.cluster);
+            self.cluster.raise_version_if_due(self.cluster.now - self.workload_start_time);
         }
         self.cluster.advance_time(deadline);
     }

@@ -57,7 +57,8 @@ impl Operator {
             config.failure_domain = format!("rack{}", host % domain_count);
         });
         self.deploy_settings(|config, _| {
-            config.settings = initial.clone();
+            config.settings.suspicion_timeout = initial.suspicion_timeout;
+            config.settings.removal_timeout = initial.removal_timeout;
             config.tuning.previous_suspicion_timeout = raise_timeout(initial.suspicion_timeout);
         });
         self.deploy_settings(|config, _| config.tuning.previous_suspicion_timeout = Duration::ZERO);

@@ -17,6 +17,7 @@ use ordercast_core::Settings;
 use self::checks::EpisodeRecord;
 use self::stops::StopScope;
 use crate::host_speeds::has_random_speeds;
+use crate::protocol_versions::select_protocol_version;
 use crate::random::{draw_chance, draw_element, draw_log_duration, draw_subset, draw_weighted};
 use crate::random_faults::FaultSchedule;
 use crate::random_run::ReplayHint;
@@ -80,6 +81,7 @@ impl Operator {
         let mut parameters =
             Parameters { trace_level, has_random_speeds: has_random_speeds(seed), ..draw_parameters(&mut rng) };
         parameters.subscriber_count = get_subscriber_count(seed);
+        select_protocol_version(seed, &mut parameters);
         if has_eligible_non_voters {
             parameters.host_count += rng.usize(1..=8);
             parameters.tuning.is_replica_eligible = true;

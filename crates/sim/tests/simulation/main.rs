@@ -66,5 +66,6 @@ mod throttled_daemons;
 mod timeout_changes;
 #[cfg(feature = "next-version")]
 mod upgrades;
+mod version_8_seeds;
 mod zone_restart;
 mod zone_spread;
