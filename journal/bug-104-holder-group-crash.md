@@ -10,7 +10,7 @@
 
 **A regression.** The wait let a large message fill the intake's window for longer, which delayed other origins. Since ce32eef it has a batch of its own.
 
-**Not closed.** A recipient that joins while the message is on its way gets no push. If the origin and every replica with a copy then fail, it gets a notice.
+**Not closed.** A recipient that joins while the message is on its way gets no push. If the origin and every replica with a copy then fail, it gets a notice. `loss_of_the_holders_keeps_a_recipient_that_joins_after_the_push` is the expected failure.
 
 **Cost.** With followers, an agreed message waits for its pushes. The latency bounds of the simulator's `record_forwarding` tests rose from 13, 18 and 24 ms to 17, 20 and 26 ms. The old bounds were correct for the old protocol.
 

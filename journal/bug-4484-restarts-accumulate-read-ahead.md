@@ -16,4 +16,4 @@
 **Rejected.** A window that starts at minus the kept bytes would add nothing for each crash, but needs a signed WINDOW and bookkeeping in five libraries. Discarding the kept events could turn a harmless error into an expired cursor.
 
 **Test.** `window_of_a_replay_excludes_the_receive_limit`. With real daemons and five crashes, the worker completed. Before, it failed after the third.
-`tests/open_bugs/bug_4484_drained_replay_fills_read_ahead.py` is the expected failure for the stop.
+`tests/open_bugs/bug_4484_drained_replay_fills_read_ahead.py` is the expected failure for the stop, and `tests/open_bugs/bug_4484_crashes_in_replay_fill_read_ahead.py` for the crashes.

@@ -26,10 +26,9 @@ def check_replay_with_restarts(executable, restart_daemons, restart_count, **opt
                 if job_count <= 2 * restart_count:
                     if job_count % 2 == 0:
                         restart_daemons(cluster)
-                        cluster.wait_until_complete()
                     else:
                         # The replay fills the socket meanwhile, and the next flush reads those events.
-                        time.sleep(0.2)
+                        time.sleep(1.5)
     except ordercast.ReceiveBufferFullError as error:
         return False, f"{error!r} at job {job_count} of {JOB_COUNT}"
     return True, f"the worker has answered {job_count} jobs"

@@ -4,10 +4,10 @@ use ordercast_sim::{Fault, Filter, HostIndex, HostSet, LinkRule, Parameters, Sim
 
 use super::holders::add_local_recipient;
 use super::setup::{
-    Client, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay,
+    Client, GROUP, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay,
     build_replica_parameters, list_waits,
 };
-use crate::support::{BLOCKED, MILLISECOND};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
 /// Cuts the power of all holders at several moments while a client of the first one sends.
 fn crash_holders_under_load(add_recipient: impl Fn(&mut ReplicaCluster) -> Client) {
@@ -103,4 +103,25 @@ fn silent_recipient_delays_other_messages_little() {
     }
     let waits = list_waits(&cluster.finish_run(), sender, recipient);
     assert!(waits.len() == 80 && waits.iter().all(|&wait| wait < 15 * MILLISECOND), "waits = {waits:?}");
+}
+
+/// The open rest of bug 104. The join is ordered after the pushes, and before the message. The holders, one of which is
+/// the origin, then lose power at several moments.
+#[test]
+#[should_panic(expected = "the recipient's daemon was removed")]
+fn loss_of_the_holders_keeps_a_recipient_that_joins_after_the_push() {
+    for step_index in 0..40 {
+        let mut cluster = ReplicaCluster::start_default();
+        let recipient = cluster.connect_client(*cluster.list_remote_leaves().last().unwrap(), "recipient");
+        cluster.sender = cluster.connect_client(cluster.holders[0], "origin");
+        cluster.impair_links(LinkRule::impair_inbound(&[cluster.sender.host], LINK, build_delay(30 * MILLISECOND)));
+        cluster.send_agreed_messages(1, 1000);
+        cluster.run_for(2 * MILLISECOND);
+        cluster.simulation.cluster.join_group(recipient.connection, GROUP);
+        cluster.run_for(28 * MILLISECOND + step_index * 250 * MICROSECOND);
+        cluster.inject_fault(Fault::PowerLoss(cluster.holders.clone()));
+        cluster.run_for(12 * SECOND);
+        let is_removed = cluster.finish_run().report.lost_payload_hosts.contains(&recipient.host);
+        assert!(!is_removed, "the recipient's daemon was removed at step_index {step_index}");
+    }
 }
