@@ -74,13 +74,14 @@ The first had a safe p99 of 203 ms in the disturbed run on real hosts. Its way b
 
 ## Correctness
 
-The tail already allows missing agreed messages, so holding a payload ahead of the stream changes no guarantee. But a payload in the stream had implied three further things, which an offer has to check:
+The tail already allows missing agreed messages, so holding a payload ahead of the stream changes no guarantee. But a payload in the stream had implied four further things, which an offer has to check:
 
 | Implied | Check |
 | --- | --- |
 | The daemon has all earlier unreleased payloads, and the last change | It stores only a continuation under the same change. The tail's model has a counterexample for each of the two |
 | It has the fencing token of a claim | No offer has a message of an election, or any after it |
 | It has the confirmation of the last change, by which it recognizes an outdated cut | The offer states that. **The first version lacked this check.** Reading the model's assumptions found it, and no test |
+| It has every earlier join and leave of its clients | It stores no payload whose group has an unconfirmed change. The first version lacked this too: [bug 4520](bug-4520-offer-overtakes-a-join.md) |
 
 `replicas::safe_offers` has the simulations. The offers shifted the timing of the seed of [bug 4183](bug-4183-excluded-member-costs-a-copy.md), whose test is now scripted.
 

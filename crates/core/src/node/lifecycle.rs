@@ -205,6 +205,9 @@ impl Lifecycle {
                 let awaits_restarts = context.now - self.available_at > context.get_absence_limit() / 4;
                 participant.handle_history_message(context, self.stop.is_some() || awaits_restarts, source, message)
             }
+            (Control::SafeOffer(offer), NodeState::Participating(participant)) => {
+                participant.answer_safe_offer(context, &self.clients, offer, &[source])
+            }
             (message, NodeState::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Bug 3302: many clients exit and return on all hosts at once.
 
-use ordercast_sim::{Cluster, ConnectionIndex, Simulation};
+use ordercast_core::status::Role;
+use ordercast_sim::{Cluster, ConnectionIndex, Fault, Simulation};
 use ordercast_wire::request::Service;
 
 use crate::support::{MILLISECOND, SECOND, build_ring_parameters, raise_protocol_version};
@@ -50,6 +51,24 @@ fn join_and_message_of_a_running_client_overtake_the_joins_of_new_clients() {
     let waiting_count = count_unordered_requests(&simulation.cluster, &clients[clients.len() - CLIENTS_PER_HOST..]);
     assert!(waiting_count > CLIENTS_PER_HOST * GROUPS_PER_CLIENT / 2, "only {waiting_count} joins were overtaken");
     simulation.wait_until("all joins are ordered", SECOND, |cluster| count_unordered_requests(cluster, &clients) == 0);
+    simulation.finish_run();
+}
+
+/// Bug 4521.
+#[test]
+fn joins_behind_a_safe_message_delay_no_other_client() {
+    let mut simulation = start_cluster(9);
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let [blocked_client, new_client] =
+        ["blocked", "new"].map(|name| simulation.cluster.connect_client(leaves[0], name).unwrap());
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[1]]));
+    assert!(simulation.cluster.send_message(blocked_client, Service::Safe, &["safe"], 100));
+    (0..60).for_each(|index| simulation.cluster.join_group(blocked_client, &format!("g{index}")));
+    simulation.cluster.join_group(new_client, "other");
+    simulation
+        .wait_until("the new client has joined", SECOND, |cluster| cluster.count_unordered_requests(new_client) == 0);
+    assert_eq!(simulation.cluster.count_unordered_requests(blocked_client), 61);
+    simulation.cluster.heal_fault(pause);
     simulation.finish_run();
 }
 

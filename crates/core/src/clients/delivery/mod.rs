@@ -175,13 +175,13 @@ impl Delivery {
     }
 
     /// Stores the payloads of `offer`, and returns the answer. A process that is behind its own past has none.
-    pub fn handle_safe_offer(&mut self, offer: &SafeOffer, is_link_slow: bool) -> Option<SafeReceipt> {
+    pub fn handle_safe_offer(&mut self, offer: &SafeOffer, awaits_stream: bool) -> Option<SafeReceipt> {
         let consumed_position = self.get_consumed_position();
         if self.has_failed || offer.consumed_position > consumed_position {
             return None;
         }
         let held_id = self.safe_payloads.store_offer(offer)?;
-        let accepts_payloads = !is_link_slow && self.safe_payloads.has_offer_capacity();
+        let accepts_payloads = !awaits_stream && self.safe_payloads.has_offer_capacity();
         let SafeOffer { incarnation, timestamp, .. } = *offer;
         Some(SafeReceipt { incarnation, timestamp, held_id, consumed_position, accepts_payloads })
     }

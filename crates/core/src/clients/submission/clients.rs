@@ -2,6 +2,7 @@
 
 mod connection_records;
 mod passed_join;
+mod pending_recipients;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -122,6 +123,8 @@ pub(crate) struct Connection {
     name: Box<str>,
     /// Present while it has unordered joins or leaves.
     changes: Option<Box<PendingChanges>>,
+    /// Its unordered safe messages. The sequencer holds its later requests until their release.
+    safe_message_count: u32,
     /// Its elements of [`ClientTable::withheld_confirmations`].
     withheld_count: usize,
     has_submitted: bool,
@@ -167,9 +170,13 @@ impl Connection {
         parts: [&[u8]; 3],
     ) {
         let max_exempt_count = if self.is_established { MAX_EXEMPT_CHANGE_COUNT } else { 0 };
-        if self.changes.as_ref().is_some_and(|changes| changes.count_changes() > max_exempt_count) {
+        // A change behind a safe message would keep the window from the other connections while a daemon is silent.
+        if self.safe_message_count == 0
+            && self.changes.as_ref().is_some_and(|changes| changes.count_changes() > max_exempt_count)
+        {
             header.limited_count = header.change_count;
         }
+        self.safe_message_count += u32::from(header.is_safe);
         if self.held.is_empty() && self.admit_request(windows, connection_id, header) {
             self.submit_record(origin, header, parts);
         } else {
@@ -379,6 +386,7 @@ impl ClientTable {
             paced_until: None,
             name: name.into(),
             changes: None,
+            safe_message_count: 0,
             withheld_count: 0,
             has_submitted: false,
             has_joined: false,
@@ -632,6 +640,7 @@ impl ClientTable {
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());
         shrink_if_sparse(&mut connection.submitted);
+        connection.safe_message_count -= u32::from(request.is_safe);
         for _ in 0..request.change_count {
             connection.changes.as_mut().expect("the request is a change").remove_oldest_change();
             connection.changes.take_if(|changes| changes.count_changes() == 0);

@@ -25,6 +25,10 @@ impl PendingChanges {
         self.outcomes.get(group.as_bytes()).map(|&(_, is_join)| is_join)
     }
 
+    pub fn has_change(&self, group: &[u8]) -> bool {
+        self.outcomes.contains_key(group)
+    }
+
     pub fn add_change(&mut self, group: &str, is_join: bool) {
         self.groups.push_back(group.as_bytes().into());
         let outcome = self.outcomes.entry(group.as_bytes().into()).or_default();

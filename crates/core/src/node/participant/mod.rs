@@ -397,7 +397,6 @@ impl Participant {
             {
                 context.send_control(source, &Control::RoundReply(query))
             }
-            (Control::SafeOffer(offer), _) => self.answer_safe_offer(context, &offer, &[source]),
             (Control::SafeReceipt(receipt), _) => self.replica.handle_safe_receipt(context, receipt),
             (Control::RoundReply(query), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_round_reply(query))
@@ -526,7 +525,7 @@ impl Participant {
                 self.replica.retire_before(context, self.delivery.ring.as_ref().map_or(0, |ring| ring.epoch));
             }
         }
-        self.answer_own_offer(context);
+        self.answer_own_offer(context, clients);
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
         clients.record_send_delay(context.get_real_time(), delay);

@@ -82,6 +82,25 @@ fn message_of_an_election_waits_for_every_stream() {
     assert!(!is_released_during_fault(ReplicaCluster::start_default(), ("leader#election", 100), block_stream));
 }
 
+/// Bug 4520. A tail would select the recipients without that join.
+#[test]
+fn payload_overtakes_no_join_of_its_own_group() {
+    for (group, expected) in [("safe", false), ("other", true)] {
+        let mut cluster = ReplicaCluster::start_default();
+        let client = cluster.connect_client(cluster.list_remote_leaves()[0], "joining");
+        let recipient = cluster.connect_client(cluster.ring[0], "safe");
+        cluster.simulation.cluster.join_group(recipient.connection, "safe");
+        cluster.run_for(30 * MILLISECOND);
+        cluster.inject_fault(Fault::Noise(block_stream(client)));
+        cluster.simulation.cluster.join_group(client.connection, group);
+        cluster.run_for(10 * MILLISECOND);
+        assert!(cluster.simulation.cluster.send_message(cluster.sender.connection, Service::Safe, &["safe"], 100));
+        cluster.run_for(FAULT_TIME - 10 * MILLISECOND);
+        let (sender, outcome) = (cluster.sender, cluster.finish_run());
+        assert_eq!(list_waits(&outcome, sender, recipient)[0] < FAULT_TIME - 10 * MILLISECOND, expected, "{group}");
+    }
+}
+
 #[test]
 fn offers_begin_with_protocol_version_9() {
     let start_cluster = || {
