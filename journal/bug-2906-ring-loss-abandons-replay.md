@@ -10,5 +10,6 @@
 
 **Open rest.** The SUBSCRIBE can lack a position at the loss: it is new, or has a prefix and waits for its replay. The client then gets every message up to its daemon's position, which is at most 3 s old, and `slow_reader`.
 Reading further would need the end of the survivors' stores, which differs by shard, and no store proves that it has the last message. `loss_of_the_ring_completes_a_replay_before_its_join` is the expected failure.
+If the surviving member lacks the last entries before the SUBSCRIBE, the drain can deliver none of the messages that it stores. `drain_delivers_the_history_of_a_survivor_that_lacks_the_last_entries` is that expected failure.
 
 **Tests.** `ring_loss_completes_the_replays_of_paused_readers`, `loss_of_the_ring_completes_every_replay` and `tails::drains` require every message. `ring_loss_reports_an_abandoned_replay` has a receive budget that is too small.
