@@ -271,8 +271,12 @@ impl Groups {
         let (recipient_count, index) = (group.recipients.len(), group.membership.index);
         let changed_ids = locate_members(view.changed.0).map(|(id, _)| id);
         let local_ids: SmallVec<[_; 1]> = changed_ids.clone().filter(|&id| clients.is_local(id)).collect();
-        if local_ids.is_empty() && matches!(view.cause, ViewCause::Join | ViewCause::Leave) {
-            clients.record_foreign_change(group.membership.members.0.len() / view.changed.0.len().max(1));
+        if local_ids.is_empty()
+            && matches!(view.cause, ViewCause::Join | ViewCause::Leave)
+            && let Some(recipient) = group.recipients.first()
+        {
+            let member_count = group.membership.members.0.len() / view.changed.0.len().max(1);
+            clients.record_foreign_change(recipient.connection_id, member_count);
         }
         if view.cause == ViewCause::Join {
             self.memberships.extend(changed_ids.map(|id| (id, index)));

@@ -4,10 +4,12 @@
 //! once, the windows of single groups and daemons add up to a stall of all messages. So each daemon starts with its share of
 //! [`CLUSTER_CHANGE_COUNT`], and in each round trip adapts that to the other daemons' changes, of which its views are a sample.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The changes of all daemons in one round trip. A replica applies them in about 4 ms.
 const CLUSTER_CHANGE_COUNT: usize = 1024;
+/// What the views of one connection count at most in a round trip. Those of a member of many groups are no random sample.
+const MAX_RECIPIENT_CHANGE_COUNT: usize = CLUSTER_CHANGE_COUNT / 8;
 /// The window grows by at most this factor in a round trip, because every other daemon's can grow at the same time.
 const MAX_GROWTH_FACTOR: usize = 2;
 /// Above this, only the windows of the groups limit a daemon.
@@ -22,8 +24,8 @@ pub(super) struct ChangeWindow {
     unordered_count: usize,
     /// The changes whose confirmations end the present round trip.
     remaining_count: usize,
-    /// The estimated changes of other daemons in that round trip.
-    foreign_count: usize,
+    /// The estimated changes of other daemons in that round trip, by the connection whose views have shown them.
+    foreign_counts: BTreeMap<u64, usize>,
     /// The connections whose next request needs this window, each at most once.
     waiting_ids: VecDeque<u64>,
 }
@@ -40,8 +42,11 @@ impl ChangeWindow {
     /// Notes the view of another daemon's join or leave. Only about `member_count` daemons get it, so it also stands for the
     /// changes of groups without a local member.
     #[inline]
-    pub fn record_foreign_change(&mut self, member_count: usize) {
-        self.foreign_count = self.foreign_count.saturating_add((self.daemon_count / member_count.max(1)).max(1));
+    pub fn record_foreign_change(&mut self, recipient_id: u64, member_count: usize) {
+        if self.unordered_count > 0 {
+            let count = self.foreign_counts.entry(recipient_id).or_default();
+            *count = (*count + (self.daemon_count / member_count.max(1)).max(1)).min(MAX_RECIPIENT_CHANGE_COUNT);
+        }
     }
 
     /// Returns whether a request with `change_count` changes can be submitted. If not, [`Self::take_waiting_id`] later
@@ -58,7 +63,8 @@ impl ChangeWindow {
     #[inline]
     pub fn add_changes(&mut self, change_count: usize) {
         if self.unordered_count == 0 {
-            (self.remaining_count, self.foreign_count) = (change_count, 0);
+            self.remaining_count = change_count;
+            self.foreign_counts.clear();
         }
         self.unordered_count += change_count;
     }
@@ -72,7 +78,8 @@ impl ChangeWindow {
             self.waiting_ids.shrink_to_fit();
         }
         if self.remaining_count == 0 {
-            let foreign_count = std::mem::take(&mut self.foreign_count).max(CLUSTER_CHANGE_COUNT / MAX_GROWTH_FACTOR);
+            let foreign_count: usize = std::mem::take(&mut self.foreign_counts).into_values().sum();
+            let foreign_count = foreign_count.max(CLUSTER_CHANGE_COUNT / MAX_GROWTH_FACTOR);
             if !self.waiting_ids.is_empty() {
                 self.grown_count = (self.get_limit() * CLUSTER_CHANGE_COUNT / foreign_count).min(MAX_CHANGE_COUNT);
             }
@@ -91,8 +98,8 @@ mod tests {
     use super::*;
 
     /// Returns the changes that each of 6 round trips admits for waiting connections. In each, every one of
-    /// `other_daemon_count` daemons has as many, in groups of 100 members.
-    fn count_admissions(other_daemon_count: usize) -> Vec<usize> {
+    /// `other_daemon_count` daemons has as many, in groups of 100 members. `recipient_count` connections share their views.
+    fn count_admissions(other_daemon_count: usize, recipient_count: usize) -> Vec<usize> {
         let mut window = ChangeWindow::default();
         window.set_daemon_count(400);
         let admit_change =
@@ -100,7 +107,8 @@ mod tests {
         let mut admitted_count = (0..10_000).filter(|_| admit_change(&mut window)).count();
         let run_round_trip = |_| {
             let change_count = std::mem::take(&mut admitted_count);
-            (0..change_count * other_daemon_count / 4).for_each(|_| window.record_foreign_change(100));
+            (0..change_count * other_daemon_count / 4)
+                .for_each(|index| window.record_foreign_change((index % recipient_count) as u64, 100));
             for _ in 0..change_count {
                 window.confirm_changes(1);
                 while window.take_waiting_id().is_some() {
@@ -114,13 +122,19 @@ mod tests {
 
     #[test]
     fn window_of_the_only_joining_daemon_doubles_in_each_round_trip() {
-        assert_eq!(count_admissions(0), [2, 4, 8, 16, 32, 64]);
+        assert_eq!(count_admissions(0, 150), [2, 4, 8, 16, 32, 64]);
+    }
+
+    /// Bug 4522.
+    #[test]
+    fn views_of_a_few_members_of_many_groups_do_not_keep_the_window_small() {
+        assert_eq!(count_admissions(399, 4), [2, 4, 8, 16, 32, 64]);
     }
 
     #[test]
     fn windows_of_many_joining_daemons_add_up_to_the_limit_of_the_cluster() {
         for daemon_count in [100, 400] {
-            let total_count = daemon_count * count_admissions(daemon_count - 1)[5];
+            let total_count = daemon_count * count_admissions(daemon_count - 1, 150)[5];
             assert!((700..=1100).contains(&total_count), "{total_count} changes of {daemon_count} daemons");
         }
     }

@@ -492,8 +492,8 @@ impl ClientTable {
 
     /// See [`ChangeWindow::record_foreign_change`].
     #[inline]
-    pub fn record_foreign_change(&mut self, member_count: usize) {
-        self.windows.changes.record_foreign_change(member_count);
+    pub fn record_foreign_change(&mut self, recipient_id: u64, member_count: usize) {
+        self.windows.changes.record_foreign_change(recipient_id, member_count);
     }
 
     /// Notes that the oldest unordered request has waited for `delay`.
