@@ -30,3 +30,40 @@ impl Sub for Time {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// A [`Time`] that can precede the clock's origin, as an event on another host can after this one's boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SignedTime(i64);
+
+impl SignedTime {
+    pub fn from_age(now: Time, age: Duration) -> Self {
+        Self(Self::from(now).0.saturating_sub_unsigned(age.as_nanos() as u64))
+    }
+}
+
+impl From<Time> for SignedTime {
+    #[inline]
+    fn from(time: Time) -> Self {
+        Self(time.0.cast_signed())
+    }
+}
+
+/// A deadline, which is the clock's origin if it would precede that.
+impl Add<Duration> for SignedTime {
+    type Output = Time;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Time {
+        Time((duration.as_nanos() as u64).saturating_add_signed(self.0))
+    }
+}
+
+/// The time since `earlier`, or zero if that is in the future.
+impl Sub<SignedTime> for Time {
+    type Output = Duration;
+
+    #[inline]
+    fn sub(self, earlier: SignedTime) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub_signed(earlier.0))
+    }
+}

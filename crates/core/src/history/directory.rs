@@ -43,11 +43,16 @@ pub(super) struct Directory {
     pub started_at: Option<Time>,
     /// Whether that survey includes the leaves, which can have the history of an earlier term, or a copy.
     pub includes_leaves: bool,
-    /// The `expired_position` in its requests.
-    pub stated_position: u64,
     has_daemon_list: bool,
     attempt_count: u32,
     attempt_at: Time,
+}
+
+/// Returns the second highest of `positions`, or the highest if `commit_copies` is 1.
+pub(super) fn select_common_position(context: &Context, positions: impl Iterator<Item = u64>) -> u64 {
+    let [highest, second] =
+        positions.fold([0; 2], |[highest, second], each| [highest.max(each), second.max(highest.min(each))]);
+    if context.config.settings.commit_copies == 1 { highest } else { second }
 }
 
 impl Directory {
@@ -118,14 +123,13 @@ impl Directory {
             self.attempt_at = context.now + context.get_duration(Timeouts::HISTORY_SURVEY_INTERVAL);
             context.wake_at(self.attempt_at);
         }
-        let expired_position = self.stated_position;
         for (&address, candidate) in &mut self.candidates {
             if candidate.asked_at.is_none() || is_attempt {
                 candidate.asked_at.get_or_insert(context.now);
                 outbox.send_message(
                     context,
                     address,
-                    HistoryMessage::InventoryRequest { lists_daemons: false, expired_position },
+                    HistoryMessage::InventoryRequest { lists_daemons: false, expired_position: 0 },
                 );
             }
         }
@@ -137,7 +141,7 @@ impl Directory {
                 outbox.send_message(
                     context,
                     address,
-                    HistoryMessage::InventoryRequest { lists_daemons: true, expired_position },
+                    HistoryMessage::InventoryRequest { lists_daemons: true, expired_position: 0 },
                 );
             }
         }
@@ -156,9 +160,28 @@ impl Directory {
     /// Like [`Self::find_expired_position`], but from the sources that accept copies, if any does. A daemon with a
     /// disabled history states its latest position, which is no evidence that the other copies have expired.
     pub fn find_discarded_position(&self) -> u64 {
+        self.iterate_discarded_positions().map(|(_, position)| position).max().unwrap_or(0)
+    }
+
+    /// Iterates over all inventories, each with its `expired_position` if that counts, or else with 0.
+    fn iterate_discarded_positions(&self) -> impl Iterator<Item = (&Inventory, u64)> {
         let inventories = self.sources.values().map(|source| &source.inventory);
-        let positions = inventories.filter(|each| each.free_bytes.is_some()).map(|each| each.expired_position);
-        positions.max().unwrap_or_else(|| self.find_expired_position())
+        let has_copy_target = inventories.clone().any(|each| each.free_bytes.is_some());
+        inventories.map(move |each| {
+            (each, if each.free_bytes.is_some() || !has_copy_target { each.expired_position } else { 0 })
+        })
+    }
+
+    /// Like [`Self::find_discarded_position`], but two sources must have reached it, because one can have a much shorter
+    /// history than the holders that have not answered.
+    pub fn find_common_discarded_position(&self, context: &Context) -> u64 {
+        select_common_position(context, self.iterate_discarded_positions().map(|(_, position)| position))
+    }
+
+    /// Likewise for [`Self::find_limit_position`].
+    pub fn find_common_limit_position(&self, context: &Context) -> u64 {
+        let positions = self.iterate_discarded_positions().map(|(each, position)| position.max(each.expiring_position));
+        select_common_position(context, positions).max(context.config.initial_counter)
     }
 
     pub fn find_expired_position(&self) -> u64 {

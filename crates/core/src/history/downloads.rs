@@ -8,6 +8,7 @@ use super::segment::{Entry, Segment};
 use super::store::HistoryStore;
 use super::window::Window;
 use crate::Time;
+use crate::base::time::SignedTime;
 use crate::format::datagram::Malformed;
 use crate::format::message_checksum::is_message_checksum_valid;
 use crate::format::messages::history::{Offer, ReplyPart, RequestId, Selection};
@@ -34,7 +35,7 @@ pub(super) struct Downloads {
 fn build_segment(read: &Read, offer: &Offer, offered_at: Time) -> Result<Segment, Malformed> {
     let mut segment = Segment::new(offered_at, read.span.after);
     (segment.span, segment.last_message_position) = (read.span, read.end.last_message_position);
-    segment.times = offer.ages.map(|age| Time(offered_at.0.saturating_sub(age.as_nanos() as u64)));
+    segment.times = offer.ages.map(|age| SignedTime::from_age(offered_at, age));
     Entry::decode_entries(&read.entries, |entry| {
         let is_ascending = segment.rows.last().is_none_or(|row| row.position < entry.position);
         let is_valid = is_ascending && read.span.contains(entry.position) && is_message_checksum_valid(entry.body);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::Environment;
-use super::directory::{Directory, Source};
+use super::directory::{Directory, Source, select_common_position};
 use super::outbox::Outbox;
 use super::segment::Segment;
 use super::store::HistoryStore;
@@ -244,6 +244,20 @@ impl Pass {
         }
     }
 
+    /// Passes the `expired_position` of `store` on, as far as a second daemon has reached it. The receivers state it as
+    /// their own, so one short history would otherwise count as that of all daemons.
+    fn send_expired_position(&self, context: &mut Context, store: &HistoryStore, outbox: &mut Outbox) {
+        let inventories = self.directory.sources.values().map(|source| &source.inventory);
+        let positions = inventories.map(|each| each.expired_position.max(each.expiring_position));
+        let expired_position = store.expired_position.min(select_common_position(context, positions));
+        if expired_position > 0 && (store.is_enabled() || self.iterate_running().next().is_none()) {
+            for &address in self.directory.sources.keys() {
+                let request = HistoryMessage::InventoryRequest { lists_daemons: false, expired_position };
+                outbox.send_message(context, address, request);
+            }
+        }
+    }
+
     /// Reports the segments that end with this daemon, one event for each shard.
     fn report_abandonment(&self, context: &mut Context, store: &HistoryStore) {
         let mut totals = BTreeMap::new();
@@ -273,6 +287,9 @@ impl Pass {
                 return false;
             }
             self.has_survey_ended = true;
+            if self.cause == Cause::Exit {
+                self.send_expired_position(context, store, outbox);
+            }
             let is_urgent = self.is_urgent();
             let segments = store.iterate_segments().filter(|&(shard, _)| is_urgent || shard == Shard::Log);
             segments.for_each(|(shard, segment)| self.queue_segment(shard, segment.span));
@@ -331,11 +348,9 @@ impl Offers {
         let has_messages = store
             .iterate_segments()
             .any(|(shard, segment)| (is_urgent || shard == Shard::Log) && !segment.rows.is_empty());
-        let expired_position = if cause == Cause::Exit { store.expired_position } else { 0 };
-        self.pass = (has_messages || expired_position > 0).then(|| {
+        self.pass = (has_messages || (cause == Cause::Exit && store.expired_position > 0)).then(|| {
             let mut directory = Directory::default();
             directory.start_survey(context, environment, is_urgent && has_messages);
-            directory.stated_position = expired_position;
             Box::new(Pass {
                 cause,
                 directory,

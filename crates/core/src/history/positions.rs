@@ -33,9 +33,10 @@ impl Run {
         self.messages[self.messages.len() - 1].position
     }
 
-    /// Whether the holder in `slot` has been removed, or has reported a later checkpoint in the same term.
+    /// Whether the holder in `slot` has reported a later checkpoint in the same term. A removed holder can still request
+    /// a page, and a page that omits one of its messages would give it a span without that message.
     fn is_settled_for(&self, sequencer: &Sequencer, slot: Slot) -> bool {
-        sequencer.find_daemon_at(slot, self.holders.position).is_none_or(|daemon| {
+        sequencer.find_daemon_at(slot, self.holders.position).is_some_and(|daemon| {
             daemon.replica_position <= self.holders.position
                 && sequencer.checkpoints.get_matching_number(daemon.identity.incarnation) > self.checkpoint_number
         })
@@ -106,5 +107,30 @@ impl PositionIndex {
             messages.map(|&message| (message, run.holders.slots.clone()))
         });
         PositionPage { span, messages: messages.take(MAX_PAGE_MESSAGE_COUNT).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::descriptor::PayloadId;
+    use crate::format::host_list::HostList;
+    use crate::transcript::Environment;
+
+    /// Bug 4560. The sequencer has no daemon in the holder's slot.
+    #[test]
+    fn page_for_a_removed_holder_has_each_of_its_messages() {
+        let (mut environment, sequencer) = (Environment::default(), Sequencer::new(1, 0, HostList::new(&[])));
+        let (context, mut index) = (environment.create_context(), PositionIndex::new(0));
+        let holders = Holders { position: 0, slots: [4].into_iter().collect() };
+        for position in 1..=2 {
+            index.discard_runs(&context, &sequencer, usize::MAX);
+            let id = PayloadId { incarnation: 1, origin_seq: position, checksum: 0 };
+            let message = MessagePosition { position, previous_position: position - 1, id };
+            index.push_message(context.now, &sequencer, &holders, message);
+            index.sweep_at = context.now;
+        }
+        let page = index.read_page(4, Span { after: 0, through: u64::MAX });
+        assert_eq!(Vec::from_iter(page.messages.iter().map(|(message, _)| message.position)), [1, 2]);
     }
 }

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::matcher::NameKey;
 use crate::base::daemon_set::Slot;
+use crate::base::time::SignedTime;
 use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::messages::history::Span;
 use crate::format::routing::Route;
@@ -76,7 +77,7 @@ pub(super) struct Segment {
     /// If it is known: the position of the last message of any shard up to `span.through`.
     pub last_message_position: Option<u64>,
     /// When the first message and the last were applied. Without a message, both are when the span last grew.
-    pub times: [Time; 2],
+    pub times: [SignedTime; 2],
     pub rows: Vec<Row>,
     /// Consecutive rows share equal lists.
     holders: Vec<Slot>,
@@ -89,7 +90,7 @@ impl Segment {
         Self {
             span: Span { after: position, through: position },
             last_message_position: Some(position),
-            times: [now; 2],
+            times: [now.into(); 2],
             rows: Vec::new(),
             holders: Vec::new(),
             bodies: Vec::new(),

@@ -7,6 +7,7 @@ use super::backfill::Backfill;
 use super::positions::PositionIndex;
 use super::segment::{Entry, Segment};
 use crate::Time;
+use crate::base::time::SignedTime;
 use crate::format::messages::history::{Shard, Span};
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -41,7 +42,7 @@ pub(crate) struct HistoryStore {
     /// The result of the last [`Self::enforce_limits`]. `None` until then.
     limit_bytes: Option<usize>,
     /// When the recording began, or the last discarded message was applied.
-    start_time: Option<Time>,
+    start_time: Option<SignedTime>,
     /// No segment expires earlier.
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
@@ -96,14 +97,14 @@ impl HistoryStore {
     }
 
     /// Notes that the messages since `time` are being added.
-    fn extend_reach(&mut self, time: Time) {
+    fn extend_reach(&mut self, time: SignedTime) {
         self.start_time =
             Some(self.start_time.filter(|_| !self.lists.is_empty()).map_or(time, |start| start.min(time)));
     }
 
     /// Starts to record `shard` after the message at `position`.
     pub(super) fn open_shard(&mut self, now: Time, shard: Shard, position: u64) {
-        self.extend_reach(now);
+        self.extend_reach(now.into());
         let list = self.lists.entry(shard).or_default();
         debug_assert!(!list.is_open);
         // A copy from another daemon can be ahead of this replica's log.
@@ -146,7 +147,7 @@ impl HistoryStore {
         let segment = self.get_open_segment(shard);
         (segment.span.through, segment.last_message_position) = (position, Some(last_message_position));
         if segment.rows.is_empty() {
-            segment.times = [now; 2];
+            segment.times = [now.into(); 2];
         }
     }
 
@@ -181,9 +182,9 @@ impl HistoryStore {
             segment = segments.back_mut().expect("it was just added");
         }
         if segment.rows.is_empty() {
-            (segment.times[0], self.expires_at) = (now, self.expires_at.min(now + duration));
+            (segment.times[0], self.expires_at) = (now.into(), self.expires_at.min(now + duration));
         }
-        segment.times[1] = now;
+        segment.times[1] = now.into();
         self.recorded_bytes += entry.body.len() as u64;
         segment.push_entry(entry);
         self.memory_bytes += segment.get_memory_bytes();
@@ -313,7 +314,8 @@ impl HistoryStore {
         let last_position = first.rows.last().map(|row| row.position);
         self.memory_bytes -= first.get_memory_bytes();
         self.start_time = self.start_time.max(last_position.map(|_| first.times[1]));
-        self.expired_position = self.expired_position.max(last_position.unwrap_or(first.span.through));
+        // A span can end long after its last message, whose age a copy of its rest has too.
+        self.expired_position = self.expired_position.max(last_position.unwrap_or(0));
         let is_open = list.is_open;
         match last_position.filter(|_| is_open) {
             _ if !list.segments.is_empty() => {}
@@ -354,15 +356,18 @@ mod tests {
     use crate::history::segment::SEGMENT_BYTES;
     use crate::transcript::Environment;
 
-    /// Returns a full store, with one segment for each message. Its time is its position.
+    /// Returns a segment with one message, whose time is its `position`.
+    fn build_segment(position: u64) -> Segment {
+        let mut segment = Segment::new(Time(position), position - 1);
+        segment.push_entry(Entry { position, previous_position: position - 1, holders: &[], body: b"body" });
+        segment.span.through = position;
+        segment
+    }
+
+    /// Returns a full store, with one segment for each message.
     fn build_store(messages: impl Iterator<Item = (Shard, u64)>) -> HistoryStore {
         let mut store = HistoryStore::default();
-        for (shard, position) in messages {
-            let mut segment = Segment::new(Time(position), position - 1);
-            segment.push_entry(Entry { position, previous_position: position - 1, holders: &[], body: b"body" });
-            segment.span.through = position;
-            store.insert_segment(shard, segment);
-        }
+        messages.for_each(|(shard, position)| store.insert_segment(shard, build_segment(position)));
         store
     }
 
@@ -384,6 +389,36 @@ mod tests {
         }
         store.close_shard(Shard::Log);
         assert_eq!(store.spare_buffer.capacity(), 0);
+    }
+
+    /// Bug 4561. The host has booted 1 s ago, and gets copies with ages of 3 and 2 s.
+    #[test]
+    fn copies_from_before_the_origin_of_the_clock_keep_their_ages() {
+        let (now, mut store) = (Time(0) + Duration::from_secs(1), HistoryStore::default());
+        for (position, age_s) in [(1, 3), (2, 2)] {
+            let mut segment = build_segment(position);
+            segment.times = [SignedTime::from_age(now, Duration::from_secs(age_s)); 2];
+            store.insert_segment(Shard::Holder(2 - position as u16), segment);
+        }
+        let mut environment = Environment::default();
+        environment.config.tuning.history_duration = Duration::from_secs(3);
+        let context = &mut environment.create_context();
+        context.now = now;
+        store.enforce_limits(context, None, 0);
+        assert_eq!(store.list_messages(), [[2, 1]]);
+    }
+
+    /// Bug 4562.
+    #[test]
+    fn expiry_of_a_segment_without_messages_leaves_the_expired_position() {
+        let (mut environment, mut store) = (Environment::default(), HistoryStore::default());
+        let mut segment = Segment::new(Time(0), 1);
+        segment.span.through = 100;
+        [build_segment(1), segment].into_iter().for_each(|each| store.insert_segment(Shard::Log, each));
+        let context = &mut environment.create_context();
+        context.now = Time(1) + context.config.tuning.history_duration;
+        store.enforce_limits(context, None, 0);
+        assert_eq!((store.list_spans().len(), store.expired_position), (0, 1));
     }
 
     /// Bug 4101.

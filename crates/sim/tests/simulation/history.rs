@@ -3,6 +3,7 @@
 mod bandwidth;
 mod impaired_sources;
 mod leaves;
+mod short_histories;
 mod verdicts;
 
 use std::time::Duration;
@@ -60,7 +61,16 @@ impl HistoryCluster {
     fn start_workload(parameters: Parameters, change_workload: impl FnOnce(&mut WorkloadParameters)) -> Self {
         let mut workload = WorkloadParameters::new(2 * parameters.host_count.max(3));
         change_workload(&mut workload);
-        let mut simulation = Simulation::form_cluster(parameters);
+        Self::run_workload(Simulation::form_cluster(parameters), workload)
+    }
+
+    /// Like [`Self::start_default`], for a `simulation` of [`build_follower_parameters`] whose daemons have not started.
+    fn start_hosts(mut simulation: Simulation) -> Self {
+        simulation.start_cluster(18);
+        Self::run_workload(simulation, WorkloadParameters::new(36))
+    }
+
+    fn run_workload(mut simulation: Simulation, workload: WorkloadParameters) -> Self {
         simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
         simulation.run_for(SECOND);
         let cursor = simulation.cluster.get_status(0).position;

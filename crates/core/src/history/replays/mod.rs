@@ -374,8 +374,14 @@ impl Replays {
         self.has_failed_source = matches!(result, Err(RoundError::SourceFailure { .. } | RoundError::CorruptSource(_)));
         let round_number = self.round_number;
         let participants = self.replays.iter_mut().filter(|(_, replay)| replay.round_number == round_number);
+        let shorten_round =
+            |(_, replay): (_, &mut Replay)| replay.round_length = (span.through - span.after).div_ceil(8);
         match (result, purpose) {
             (Err(RoundError::SourceFailure { address, refused_position }), _) => {
+                // The sources discard the start of a long round while it runs, so it would never prove the expiry.
+                if refused_position.is_some() && span.after < self.directory.find_common_discarded_position(context) {
+                    participants.for_each(shorten_round);
+                }
                 if !refused_position.is_some_and(|position| self.directory.remove_expiring_spans(address, position)) {
                     self.directory.remove_source(context.now, address);
                 }
@@ -391,9 +397,7 @@ impl Replays {
                 let length = (span.through - span.after) as f64 * participants.count().max(1) as f64;
                 (self.density, self.messages) = (messages.frames.len() as f64 / length, Some(messages));
             }
-            (Err(RoundError::TooLarge), _) => {
-                participants.for_each(|(_, replay)| replay.round_length = (span.through - span.after).div_ceil(8))
-            }
+            (Err(RoundError::TooLarge), _) => participants.for_each(shorten_round),
             (Err(RoundError::Incomplete { is_conclusive }), Purpose::Pages(leader)) => {
                 let (directory, is_available) = (&self.directory, environment.is_available);
                 let has_expired = span.after < directory.find_expired_position();

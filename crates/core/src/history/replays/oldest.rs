@@ -20,11 +20,11 @@ pub(super) struct OldestSearch {
 
 impl OldestSearch {
     pub fn new(context: &Context, directory: &Directory, through: u64) -> Self {
-        let limit_position = directory.find_limit_position(context);
+        let limit_positions = [directory.find_limit_position(context), directory.find_common_limit_position(context)];
         let inventories = directory.sources.values().map(|source| &source.inventory);
         let starts =
             inventories.flat_map(|each| each.spans.iter().map(|(_, span)| span.after.max(each.expiring_position)));
-        let mut candidates = Vec::from_iter(starts.chain([limit_position]).filter(|&start| start < through));
+        let mut candidates = Vec::from_iter(starts.chain(limit_positions).filter(|&start| start < through));
         candidates.sort_unstable();
         candidates.dedup();
         let is_conclusive = directory.is_complete();

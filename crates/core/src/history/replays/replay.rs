@@ -163,7 +163,11 @@ impl Replay {
     /// as [`HistoryGap::Lost`].
     pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence) {
         let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
-        if position <= directory.find_limit_position(context)
+        let limit_position = match evidence.is_conclusive {
+            true => directory.find_limit_position(context),
+            false => directory.find_common_limit_position(context),
+        };
+        if position <= limit_position
             || failure.is_confirmed(directory, context.get_duration(Timeouts::HISTORY_LOSS_WAIT))
         {
             (self.span.after, self.needs_start) = (position.min(self.span.through), false);
@@ -183,7 +187,11 @@ impl Replay {
         let [interval, loss_wait] =
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
         let is_final = match self.span.after < directory.find_discarded_position() && !self.is_from_oldest {
-            true => failure.is_confirmed(directory, interval) || failure.has_lasted(directory, loss_wait),
+            true => {
+                let is_commonly_discarded = self.span.after < directory.find_common_discarded_position(context);
+                failure.is_confirmed(directory, interval)
+                    || (is_commonly_discarded && failure.has_lasted(directory, loss_wait))
+            }
             false => failure.is_confirmed(directory, loss_wait),
         };
         self.gap = match is_final {

@@ -5,7 +5,7 @@ use ordercast_sim::{FaultId, HostSet};
 use super::*;
 
 /// Affects the history's datagrams to `hosts`.
-fn build_inbound_fault(hosts: &[HostIndex], impairment: Impairment) -> Fault {
+pub(super) fn build_inbound_fault(hosts: &[HostIndex], impairment: Impairment) -> Fault {
     Fault::Noise(vec![LinkRule::impair_inbound(hosts, Filter::Kind("History"), impairment)])
 }
 
@@ -90,7 +90,12 @@ fn search_waits_for_the_backfill_of_former_holders() {
 }
 
 /// Starts a replay from the oldest position and one from the cursor, and heals `fault` after `duration`.
-fn assert_replays_outlast_fault(mut cluster: HistoryCluster, host: HostIndex, fault: FaultId, duration: Duration) {
+pub(super) fn assert_replays_outlast_fault(
+    mut cluster: HistoryCluster,
+    host: HostIndex,
+    fault: FaultId,
+    duration: Duration,
+) {
     let replays = [None, Some(cluster.cursor)].map(|after| cluster.start_replay(host, after, ALL_GROUPS));
     cluster.simulation.run_for(duration);
     cluster.simulation.cluster.heal_fault(fault);
@@ -118,14 +123,7 @@ fn pending_backfill_prevents_a_verdict() {
 fn replay_waits_for_holders_beside_a_member_without_history() {
     let mut simulation = Simulation::new(build_follower_parameters());
     simulation.cluster.get_config_mut(0).tuning.history_bytes = 0;
-    simulation.start_cluster(18);
-    simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
-    simulation.run_for(SECOND);
-    let cursor = simulation.cluster.get_status(0).position;
-    simulation.start_workload(WorkloadParameters::new(36));
-    simulation.run_for(500 * MILLISECOND);
-    simulation.get_workload_mut().mean_interval *= 10;
-    let mut cluster = HistoryCluster { simulation, cursor, reader_count: 0 };
+    let mut cluster = HistoryCluster::start_hosts(simulation);
     assert!(cluster.list_hosts(Role::RingMember).contains(&0));
     let (followers, leaf) = (cluster.list_hosts(Role::Replica), cluster.list_hosts(Role::Leaf)[0]);
     let loss = cluster.simulation.cluster.inject_fault(build_inbound_fault(&followers, Impairment::Loss(1.0)));
