@@ -51,6 +51,7 @@ These are single runs of `measured` on 400 hosts, and none refused a send.
 | 3 | Continues | 3.0, 5.2, 6.5, 7.7 | 5 s, with swings from 122,000 to 190,000. Two daemons were suspended for a missing payload at 7.7 s, which was not traced | 3.4 |
 
 No run had drained its backlog at its end, after 6 to 8 s. The weak members remain the bottleneck: the first leaves after 3 s, the others one at a time, and a successor can be weak too.
+A later build did not repeat the suspensions of seed 3: it replaced members at 3.2, 4.2 and 5.3 s, and messages waited for under 0.2 s at 7 s. A trace of its fetches showed waits of 0.2 to 0.3 s, mostly for a push that was still queued on a holder's link. The suspension comes at 0.5 s.
 The unit test `burst_ends_after_2_s_although_a_slow_member_is_replaced` covers the detector's part of that change, and no test the planner's.
 
 | Attempt with seed 1 | Result |
