@@ -60,6 +60,7 @@ mod slow_members;
 mod snapshots;
 mod stalled_recovery;
 mod stalling_leaves;
+mod stop_after_demotion;
 mod support;
 mod tails;
 mod throttled_daemons;

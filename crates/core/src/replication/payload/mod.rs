@@ -120,7 +120,8 @@ impl PayloadExchange {
         let progress = sequencer.get_handover_progress(self.slot?);
         match self.expects_descriptors() {
             true => progress.or(Some(0)),
-            false => progress.filter(|_| self.store.has_duties()),
+            // The payloads of an earlier term outlast their items, and no daemon can take them in a stop of the cluster.
+            false => progress.filter(|_| self.store.has_duties() && !sequencer.is_generation_complete()),
         }
     }
 
