@@ -364,13 +364,12 @@ impl Clients {
         );
         connection.subscriber.position = Some(position);
         self.recorder.record_view(connection.handle, now.0, view);
-        if let Some(observations) = &mut self.observations
-            && matches!(cause, ViewCause::Join | ViewCause::Leave)
-        {
+        if matches!(cause, ViewCause::Join | ViewCause::Leave) {
             for Member { connection_id, .. } in changed.flatten() {
                 if connection_id == connection.connection_id {
-                    connection.subscriber.memberships.insert(group.to_owned(), cause == ViewCause::Join);
+                    connection.subscriber.record_own_view(group, cause == ViewCause::Join);
                 }
+                let Some(observations) = &mut self.observations else { continue };
                 if cause == ViewCause::Leave {
                     observations.push((index, Observation::Leave { connection_id, group: group.to_owned(), position }));
                 } else if connection_id == connection.connection_id {

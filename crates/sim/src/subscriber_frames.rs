@@ -74,8 +74,10 @@ pub(crate) struct SubscriberState {
     pub max_held_bytes: usize,
     /// The received messages that a responder has yet to answer.
     pub unanswered_count: usize,
-    /// By group, whether its last own view is a join. Only a run with the history rules fills it.
+    /// By group, whether its last own view is a join.
     pub memberships: BTreeMap<String, bool>,
+    /// The groups for which its SUBSCRIBE has the leave of an earlier connection.
+    earlier_leave_groups: Vec<String>,
     /// The id of the connection that has asked to leave a group, and that group, until the client has the view.
     pub pending_leave: Option<(u64, String)>,
 }
@@ -106,12 +108,22 @@ impl Default for SubscriberState {
             max_held_bytes: 0,
             unanswered_count: 0,
             memberships: BTreeMap::new(),
+            earlier_leave_groups: Vec::new(),
             pending_leave: None,
         }
     }
 }
 
 impl SubscriberState {
+    /// The checker accepts a leave view without a join view in any replay, because its log has no leave ids.
+    pub fn record_own_view(&mut self, group: &str, is_join: bool) {
+        let has_earlier_view = self.memberships.insert(group.to_owned(), is_join).is_some();
+        assert!(
+            is_join || has_earlier_view || self.earlier_leave_groups.iter().any(|other| other == group),
+            "a connection got its leave view of {group} without a join view or an earlier connection's leave"
+        );
+    }
+
     /// Whether a connection with the capability `resending` has made no request, so that no client can know its id.
     pub fn is_new(&self) -> bool {
         self.requests.as_ref().is_some_and(Vec::is_empty)
@@ -266,6 +278,11 @@ impl Clients {
             SubscriptionRequest::Subscribe { start, targets } => {
                 if *start != Start::Now {
                     connection.subscriber.replay_request = Some((*start, now));
+                }
+                for (target, _) in leaves {
+                    if let Target::Group(group) = target {
+                        connection.subscriber.earlier_leave_groups.push(group.to_string());
+                    }
                 }
                 let refusals = node.resubscribe_targets(connection.key, *start, targets, leaves, cost_bytes);
                 for (target, _) in refusals.expect("the start is valid") {

@@ -77,13 +77,21 @@ fn cluster_stop_names_a_non_voter_that_has_failed_before_it() {
     outcome.expect_success();
 }
 
-/// Also returns a subscriber whose backlog fits no file, and the sender, which is a client of daemon-1.
-fn start_with_backlog(reader_index: usize, settings: &[&str]) -> (TestCluster, Connection, Connection) {
+/// Also returns a reader whose backlog fits no file, and the sender, which is a client of daemon-1.
+fn start_with_backlog(
+    reader_index: usize,
+    is_subscriber: bool,
+    settings: &[&str],
+) -> (TestCluster, Connection, Connection) {
     let common_settings = ["removal_timeout_ms=5000", "limits.receive_budget_bytes=25165824"];
     let cluster = TestCluster::start(3, &[&common_settings, settings].concat());
     let options = ConnectOptions::new().transport(Transport::Socket).receive_limit_bytes(32 << 20);
     let mut reader = options.connect(cluster.get_socket_path(reader_index)).unwrap();
-    reader.subscribe(Start::Now, &[Target::Group("g".into())]).unwrap();
+    if is_subscriber {
+        reader.subscribe(Start::Now, &[Target::Group("g".into())]).unwrap();
+    } else {
+        reader.join("g").unwrap();
+    }
     reader.flush(Some(TIMEOUT)).unwrap();
     let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
     for _ in 0..BACKLOG_COUNT {
@@ -95,7 +103,7 @@ fn start_with_backlog(reader_index: usize, settings: &[&str]) -> (TestCluster, C
 
 /// Starts the command on daemon-1, and returns once a daemon waits for its client's backlog.
 fn start_stop_with_backlog(reader_index: usize) -> (TestCluster, Connection, Process) {
-    let (cluster, reader, mut sender) = start_with_backlog(reader_index, &[]);
+    let (cluster, reader, mut sender) = start_with_backlog(reader_index, false, &[]);
     let command = Process::start(&mut cluster.build_command(0, &["stop", "--cluster"]));
     assert!(matches!(sender.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
     // The daemon answers this only after it has written the other notices, which include the command's.
@@ -130,7 +138,7 @@ fn cluster_stop_fails_if_a_daemon_crashes_with_a_backlog() {
 /// Bug 4044. The earlier signal shortens that daemon's wait for its client from 60 s to a quarter of `history_ms`.
 #[test]
 fn cluster_stop_fails_if_a_stalled_client_loses_its_backlog() {
-    let (mut cluster, mut reader, _sender) = start_with_backlog(2, &["limits.history_ms=40000"]);
+    let (mut cluster, mut reader, _sender) = start_with_backlog(2, true, &["limits.history_ms=40000"]);
     cluster.send_signal(2, Signal::SIGTERM).unwrap();
     cluster.wait_for_status(2, "the stop", |report| report.status.state == State::Stopping);
     let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");

@@ -33,6 +33,7 @@ pub enum ViolationKind {
     EvictedFastReader,
     AbandonedReplay,
     UnorderedSubscription,
+    DrainAtMemoryLimit,
     ConcealedAbandonment,
     UndoneLeave,
 }
@@ -42,7 +43,7 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(self, SlowReplay | UnorderedSubscription | LossInStopWithoutQuorum)
+        matches!(self, SlowReplay | UnorderedSubscription | DrainAtMemoryLimit | LossInStopWithoutQuorum)
     }
 }
 

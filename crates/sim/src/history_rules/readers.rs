@@ -60,9 +60,8 @@ impl HistoryRules {
         let is_cluster_stop = cluster.iterate_nodes().all(|node| is_ending(node.get_state()));
         let is_replay_possible = !stores.is_old(position + 1) && !stores.is_evicted(position + 1);
         let has_gap = stores.list_missing_after(position).iter().any(|&missing| stores.has_loss_cause(missing));
-        // A drain also includes the events behind the replay. Beyond its memory, it needs a client that reads.
+        // A drain also includes the events behind the replay.
         if (is_replaying || subscriber.is_draining)
-            && !(subscriber.is_drain_paced && subscriber.was_blocked)
             && is_replay_possible
             && (is_cluster_stop && !has_gap || stores.has_survived_ring_loss(position))
         {
@@ -71,7 +70,12 @@ impl HistoryRules {
             let is_unordered = !is_cluster_stop
                 && !self.joined_connections.contains(&index)
                 && stores.has_reached_stream_end(connection.host, position);
-            let kind = if is_unordered { ViolationKind::UnorderedSubscription } else { ViolationKind::AbandonedReplay };
+            let kind = match () {
+                _ if is_unordered => ViolationKind::UnorderedSubscription,
+                // Beyond its memory, a drain needs a client that reads.
+                _ if subscriber.is_drain_paced && subscriber.was_blocked => ViolationKind::DrainAtMemoryLimit,
+                _ => ViolationKind::AbandonedReplay,
+            };
             return Some((kind, text));
         }
         // A fault ends the stream, or delays events, which then arrive faster than the reader's groups produce them.

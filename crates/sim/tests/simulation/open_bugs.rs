@@ -211,6 +211,13 @@ fn loss_of_the_ring_completes_a_replay_before_its_join() {
     assert_no_violation(ViolationKind::UnorderedSubscription, &[62, 60_040, 60_098]);
 }
 
+/// The open rest of bug 2801, in a loss of the ring. Each reader is blocked in a send.
+#[test]
+#[should_panic(expected = "DrainAtMemoryLimit: ")]
+fn drain_beyond_its_memory_completes_the_replay_of_a_blocked_reader() {
+    assert_no_violation(ViolationKind::DrainAtMemoryLimit, &[6413, 60_036, 6159, 6293]);
+}
+
 /// Bug 2204.
 #[test]
 fn graceful_restart_of_a_majority_keeps_the_history() {

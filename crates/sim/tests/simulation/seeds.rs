@@ -53,13 +53,13 @@ fn quick_set_of_history_faults_passes() {
 /// Bugs 2801 and 2901, as `AbandonedReplay`.
 #[test]
 fn stop_of_the_cluster_completes_every_replay() {
-    run_in_parallel(run_history_faults, [25, 18, 6219, 6405]);
+    run_in_parallel(run_history_faults, [25, 81, 18, 6219, 6405]);
 }
 
 /// Bug 2906, as `AbandonedReplay`.
 #[test]
 fn loss_of_the_ring_completes_every_replay() {
-    run_in_parallel(run_history_faults, [29, 20, 22, 62, 6293, 6413]);
+    run_in_parallel(run_history_faults, [29, 20, 22]);
 }
 
 /// Bug 4101. A nearly full store has a shard that has begun recently.
