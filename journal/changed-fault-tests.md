@@ -217,4 +217,31 @@ Two independent memory checks exceed their bounds since the history has its own 
 
 The check of bug 3208 gives the socket directory the image's mode but the owner root, so the daemon cannot start. With the image's owner, 65532:0, it passes and the foreign write is denied. With root and the earlier mode, it shows the bug.
 
-Two later changes had no second reader. The seed of bug 2470 passes again by timing, and is a passing test beside that bug's scripted expected failure. `start_stop_with_backlog` now waits until the command has its notice, with the same assertions: a kill just before that gave another correct error.
+The next review read two later changes. The seed of bug 2470 passed again by timing and became a passing test, which is stricter, because three history seeds remained that bug's expected failure.
+`start_stop_with_backlog` waits until the command has its notice. That lost the case of a crash before the notice, which `cluster_stop_fails_if_a_daemon_crashes_before_the_notices` has **restored**.
+
+## Changes after f3dab886
+
+A model that wrote none of the changes read the diff of all tests, the checker, the simulator's rules and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests. It ends at ed44aeb4.
+
+| Check at f3dab886 | Change | Result |
+| --- | --- | --- |
+| The seed 7300007446 passes | An expected failure of [2473](bug-2473-slow-upstream-evicts-a-subscriber.md) | **Weaker,** but it hides no regression. With 300 other values of `Parameters::seed`, its scenario evicts a subscriber in 14 runs on f3dab886, and in 12 on 8776525c |
+| `DelayedRequest`, `EvictedFastReader`, `AbandonedReplay` and `UndoneLeave` fail no run | They fail it. `UnorderedSubscription` is a known part of `AbandonedReplay`. `UndoneLeave` forgets a leave at that connection's next join | Stricter. That part needs a lost ring, a SUBSCRIBE without a position, and every message up to the daemon's position. It occurs in 1 of the first 120 seeds |
+| Every abandoned replay is reported | Not if its drain is at the limit of memory and its reader has been blocked in a send | **Restored** as the known kind `DrainAtMemoryLimit`, with an expected failure. That excuse left no trace, and bug 2906's passing test had three seeds with an incomplete replay. The dropped seed 81 is back too |
+| The checker requires a join view before an own leave view | `add_earlier_leave` accepts a leave view that ends any replayed group | **Partly restored:** the simulator requires that the SUBSCRIBE had a leave of that group. The checker alone still accepts an unrequested one. Only directed tests detect a position that is too early |
+| The final message of a run follows the probes | It waits until no events are held behind a replay | As strict: that wait replaces the one for the final message behind the replay, with the same timeout. An eviction meanwhile still passes the rules for notices |
+| A simulated reader's held events count as unread, and it flushes after every request | They do not count, and a replay's SUBSCRIBE has no flush. Half of the history seeds have a smaller pool | Required: the daemon counts likewise, and a flush would end every deferred join. The budget still counts held events |
+| The expected failure of 4182 | Its seeds pass, and two others replace them | Stricter |
+| The expected failure of 4183 | Scripted, because its seed passed | As strict. It shows the loss in a replay instead of the rule `LossWithoutCause` |
+| `lagging_follower_is_demoted` | Two followers are first demoted as slow, and a third as lagging | Required by the early rule, with the same fault on the third |
+| `tail_has_no_message_that_the_removal_of_its_origin_has_discarded` | The origin is suspended before its message | Required by the held admissions. The same counts of messages and of tail deliveries |
+| A send behind a replay is ordered in 1 to 2 s, and a group is joined near the replay's end | Within 20 ms, and only a prefix is joined late | Stricter, and required |
+| A stalled replay's reader is evicted at its receive limit | It gets everything, or is evicted without a gap beyond the history | Required |
+| Three tests of `abandoned_replays.rs` | A budget of 8 MiB, and the ring is lost only after the joins | Required. A loss before the join is now `UnorderedSubscription` |
+| The reader of `start_stop_with_backlog` joins | It subscribed, which only a new test needed | **Restored** |
+| `reader_that_only_flushes_is_evicted` | Its flushes may fail with `ReceiveBufferFull` | Required by 4483. The load and the assertion are the same |
+| The scripts of 2709, 3001, 3009, 3010, 4020 and 4480 to 4482 | Deleted for smaller tests of their causes | Each script held once on 8776525c. **Weaker** for 3010, whose test checks the accounting and no process memory, and for 4480 and 4481, which have no test with a library |
+| The scripts of 2501, 2502, 2506 and 2507 | Deleted for simulations | They now must pass. Those of 2501 and 2502 assert the roles instead of the latency, and that of 2502 has loss instead of a throttled CPU |
+| The survivors of a random ring loss agree | At protocol version 8, only after the loss of a minority | As strict: only new seeds run at that version |
+| The state file's test, `test_tail.py`, the tail's model, the test of 3107, the script of 3003, `no-safe-wait` | Further assertions or actions, or moved code | Stricter, or as strict |
