@@ -60,6 +60,13 @@ func (e *elections) withdrawCandidacies() {
 	e.timer.Stop()
 }
 
+// endTerms is for a connection that can renew no lease. Deposed then precedes its remaining events.
+func (e *elections) endTerms() {
+	if e.deadline != never {
+		e.withdrawCandidacies()
+	}
+}
+
 func (e *elections) getToken(group string) (uint64, bool) {
 	if election := e.byGroup[group]; election != nil {
 		return election.getToken(readClock())

@@ -47,6 +47,8 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 		r.unreportedDenialCount = 0
 		return nil, err
 	case len(r.readAhead.entries) > 0:
+		// A SUBSCRIBE can exceed the socket buffer, and its cursor can expire until the daemon has all of it.
+		_ = c.submitPendingJoins(c.channel.Load(), false)
 		c.monitor.recordReceive()
 		return r.readAhead.takeEvent(), nil
 	case !r.unreportedSends.isEmpty() && len(c.ownEvents) == 0:
@@ -62,6 +64,9 @@ func (c *ReconnectingConnection) reconnectBehindEvents() error {
 	wasDisconnected := r.wasDisconnected
 	r.hangupCheckedAt = time.Now()
 	r.wasDisconnected = channel == nil && len(r.readAhead.entries) > 0 || channel != nil && channel.detectHangup()
+	if r.wasDisconnected {
+		c.elections.endTerms()
+	}
 	if !wasDisconnected || !r.wasDisconnected {
 		return nil
 	}
@@ -244,6 +249,7 @@ func (c *ReconnectingConnection) prepareRequest() (*channel, error) {
 // readEventAhead moves one result of pollEvent out of the stream.
 func (c *ReconnectingConnection) readEventAhead() error {
 	r := c.resumer
+	c.elections.endTerms()
 	if r.readAhead.isFull() {
 		return ErrReceiveBufferFull
 	}

@@ -38,6 +38,11 @@ export class Elections {
     this.#deadline = Infinity;
   }
 
+  /** For a connection that can renew no lease. The event `deposed` then precedes its remaining events. */
+  endTerms(): void {
+    if (this.#deadline !== Infinity) this.withdrawCandidacies();
+  }
+
   getToken(name: string): bigint | undefined {
     return this.#electionsByGroup.get(name + ELECTION_SUFFIX)?.getToken(this.#clock.readTime());
   }

@@ -281,6 +281,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     const wasDisconnected = this.#wasDisconnected;
     this.#hangupCheckTime = performance.now() + HANGUP_CHECK_INTERVAL_MS;
     this.#wasDisconnected = this.#member === undefined ? this.#events.first !== undefined : channel.hasHangup();
+    if (this.#wasDisconnected) this.elections.endTerms();
     if (!(wasDisconnected && this.#wasDisconnected)) return;
     try {
       while (
@@ -295,6 +296,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   /** Returns whether the state has changed. */
   #readEventAhead({ connectionId }: Member): boolean {
     const { session } = this.#channel;
+    this.elections.endTerms();
     if (!this.#isClosed && this.#events.exceedsLimit(session.maxReadAheadBytes)) {
       throw new ReceiveBufferFullError("the events before the next connection");
     }

@@ -41,6 +41,11 @@ class Elections:
             election.withdraw_candidacy(_read_clock())
         self._deadline = math.inf
 
+    def end_terms(self) -> None:
+        """For a connection that can renew no lease. `Deposed` then precedes its remaining events."""
+        if self._deadline != math.inf:
+            self.withdraw_candidacies()
+
     def get_token(self, name: str) -> int | None:
         election = self._by_group.get(name + GROUP_SUFFIX)
         return None if election is None else election.get_token(_read_clock())

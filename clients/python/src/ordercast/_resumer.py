@@ -226,6 +226,10 @@ class Resumer(Reconnector):
         if self._has_unreported_denial:
             self._check_denials()
         if self._read_ahead:
+            # A SUBSCRIBE can exceed the socket buffer, and its cursor can expire until the daemon has all of it.
+            if self._member is not None and (self.channel._unwritten or self._resumption.opening_frames):
+                self.channel._poll_socket()
+                self.channel.write_pending_requests()
             self._calls.current.recovery = partial(self._restore_entry, self._read_ahead[0])
             return self._read_ahead.popleft().event
         if self._sends.predecessor_frame is not None:
@@ -241,6 +245,8 @@ class Resumer(Reconnector):
         is_disconnected = (
             bool(self._read_ahead) if self._member is None else channel._is_write_closed or channel._has_hangup()
         )
+        if is_disconnected:
+            self._elections.end_terms()
         was_disconnected, self._was_disconnected = self._was_disconnected, is_disconnected
         if not (was_disconnected and is_disconnected):
             return
@@ -325,6 +331,7 @@ class Resumer(Reconnector):
 
     def _read_event_ahead(self, is_closing: bool) -> Wait | None:
         """A program that never receives keeps only a few events, however often it reconnects."""
+        self._elections.end_terms()
         entries, call = self._read_ahead, self._calls.current
         if entries and entries[-1].end_bytes - entries[0].end_bytes > self._max_read_ahead_bytes and not is_closing:
             raise ReceiveBufferFullError(f"{len(entries)} unreceived events precede the next connection; receive them")

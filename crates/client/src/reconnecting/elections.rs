@@ -48,6 +48,13 @@ impl Elections {
         self.deadline = None;
     }
 
+    /// For a connection that can renew no lease. `Deposed` then precedes its remaining events.
+    pub fn end_terms(&mut self) {
+        if self.deadline.is_some() {
+            self.withdraw_candidacies();
+        }
+    }
+
     pub fn get_token(&self, group: &str) -> Option<u64> {
         self.by_group.get(group)?.get_token(read_clock())
     }

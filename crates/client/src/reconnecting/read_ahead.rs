@@ -127,6 +127,9 @@ impl ReconnectingConnection {
         self.read_ahead.hangup_check_at = now + HANGUP_CHECK_INTERVAL;
         let is_disconnected =
             self.connection.as_ref().map_or(!self.read_ahead.entries.is_empty(), Connection::has_hangup);
+        if is_disconnected {
+            self.elections.end_terms();
+        }
         if !(std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected) && is_disconnected) {
             return Ok(None);
         }
@@ -145,6 +148,9 @@ impl ReconnectingConnection {
         self.owner.require_owner()?;
         let mut has_read = false;
         while self.needs_read_ahead() {
+            if self.read_ahead.is_connection_closing || !self.connection.as_ref().is_some_and(Connection::is_open) {
+                self.elections.end_terms();
+            }
             let ReadAhead { event_bytes, max_event_bytes, is_discarding, .. } = self.read_ahead;
             if max_event_bytes.is_some_and(|max_bytes| event_bytes > max_bytes) && !is_discarding {
                 return Err(Error::ReceiveBufferFull);

@@ -49,6 +49,13 @@ final class Elections {
     deadline = Clock.NEVER;
   }
 
+  /** For a connection that can renew no lease. Deposed then precedes its remaining events. */
+  void endTerms() {
+    if (deadline != Clock.NEVER) {
+      withdrawCandidacies();
+    }
+  }
+
   OptionalLong getToken(String name) {
     Election election = electionsByGroup.get(name + GROUP_SUFFIX);
     return election == null ? OptionalLong.empty() : election.getToken(clock.readTime());

@@ -216,6 +216,9 @@ final class Reconnector {
   private void reconnectBehindEvents() throws OrdercastException {
     hangupCheckTime = Clock.readTime() + HANGUP_CHECK_INTERVAL_MS;
     boolean isDisconnected = member == null ? !events.isEmpty() : channel.hasHangup();
+    if (isDisconnected) {
+      elections.endTerms();
+    }
     boolean isDue = wasDisconnected && isDisconnected;
     wasDisconnected = isDisconnected;
     try {
@@ -231,9 +234,12 @@ final class Reconnector {
   /** Returns whether the state has changed. */
   private boolean readEventAhead() throws ReceiveBufferFullException {
     Session session = channel.session;
+    elections.endTerms();
     if (!isClosed && events.exceedsLimit(session.getMaxReadAheadBytes())) {
       throw new ReceiveBufferFullException("the events before the next connection");
     }
+    // An OutOfMemoryError must precede the removal of the event from the session.
+    events.reserveEntry();
     Cursor earlierCursor = getStreamCursor();
     long reportedDenialCount = session.reportedDenialCount;
     try {

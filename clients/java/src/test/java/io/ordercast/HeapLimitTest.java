@@ -18,6 +18,39 @@ class HeapLimitTest {
 
   @Test
   void messageRemainsAfterOutOfMemoryError() throws IOException, InterruptedException {
+    assertEquals("out of memory\n" + PAYLOAD_BYTES + "\n4\n", runProgram(HeapLimitTest.class));
+  }
+
+  /** Bug 4541: an event that was read ahead at the heap limit was dropped, or the whole queue. */
+  @Test
+  void queuedEventsRemainAfterOutOfMemoryError() throws IOException, InterruptedException {
+    assertEquals("0\n", runProgram(QueueProgram.class));
+  }
+
+  /** Fills the heap with queued events, and prints the number of those that are then missing. */
+  static final class QueueProgram {
+    public static void main(String[] arguments) {
+      EventQueue events = new EventQueue();
+      ReconnectingEvent event = new ReconnectingEvent.Deposed("dispatch", 1);
+      long eventCount = 0;
+      cache = new byte[3 * PAYLOAD_BYTES];
+      try {
+        while (true) {
+          events.reserveEntry();
+          eventCount++;
+          events.addEvent(event, null);
+        }
+      } catch (OutOfMemoryError error) {
+        cache = null;
+      }
+      for (; !events.isEmpty(); eventCount--) {
+        events.removeEvent(removed -> {});
+      }
+      System.out.println(eventCount);
+    }
+  }
+
+  private static String runProgram(Class<?> mainClass) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -25,12 +58,12 @@ class HeapLimitTest {
                 "-Xmn4m",
                 "-XX:+UseSerialGC",
                 "--class-path=target/classes:target/test-classes",
-                HeapLimitTest.class.getName())
+                mainClass.getName())
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertEquals("out of memory\n" + PAYLOAD_BYTES + "\n4\n", output);
-    assertEquals(0, process.waitFor());
+    assertEquals(0, process.waitFor(), output);
+    return output;
   }
 
   /** Prints the size of each payload. The heap has no space for the first until the error. */
