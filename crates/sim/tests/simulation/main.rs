@@ -32,6 +32,7 @@ mod intake_fairness;
 mod label_spread;
 mod large_group_tables;
 mod large_ring;
+mod late_exits;
 mod late_leaves;
 mod leaf_contact;
 mod load_shapes;
