@@ -262,3 +262,7 @@ A host with one core of steal time had 7 to 11 ms more before its socket, and 3 
 ## The merged changes on 400 hosts
 
 **Question.** Do the budget, the offers and the held admissions shorten the tail at the full size, against 19671fec on the same hosts? Does every resuming client of a zone or of a quarter get its messages, and how long do the others wait? The tail is the worst of 400 hosts, and the load of a mass restart grows with their number.
+
+## The comparison with 19671fec
+
+**Question.** With the later fixes of the replays and the stall window, do the required figures hold in alternated, checked runs on the same 400 hosts? One pair was within the noise for agreed messages, and the fault workloads have no baseline on equal hosts.
