@@ -222,7 +222,7 @@ The next review read two later changes. The seed of bug 2470 passed again by tim
 
 ## Changes after f3dab886
 
-A model that wrote none of the changes read the diff of all tests, the checker, the simulator's rules and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests. It ends at ed44aeb4.
+A model that wrote none of the changes read the diff of all tests, the checker, the simulator's rules and the mutations, and compared the test modules inside source files with a script. It ran no mutation, and did not review the new tests. It ends at d53a8fe4.
 
 | Check at f3dab886 | Change | Result |
 | --- | --- | --- |
@@ -244,4 +244,4 @@ A model that wrote none of the changes read the diff of all tests, the checker, 
 | The scripts of 2709, 3001, 3009, 3010, 4020 and 4480 to 4482 | Deleted for smaller tests of their causes | Each script held once on 8776525c. **Weaker** for 3010, whose test checks the accounting and no process memory, and for 4480 and 4481, which have no test with a library |
 | The scripts of 2501, 2502, 2506 and 2507 | Deleted for simulations | They now must pass. Those of 2501 and 2502 assert the roles instead of the latency, and that of 2502 has loss instead of a throttled CPU |
 | The survivors of a random ring loss agree | At protocol version 8, only after the loss of a minority | As strict: only new seeds run at that version |
-| The state file's test, `test_tail.py`, the tail's model, the test of 3107, the script of 3003, `no-safe-wait` | Further assertions or actions, or moved code | Stricter, or as strict |
+| The state file's test, `test_tail.py`, the tail's model, the test of 3107, the script of 3003, `history/verdicts.rs`, `HeapLimitTest`, `no-safe-wait`, `no-handover` | Further assertions or actions, or moved code | Stricter, or as strict |
