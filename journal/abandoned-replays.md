@@ -19,6 +19,8 @@ The daemon is drained only after that disconnect has a position. The join ignore
 
 **The wait.** A report must be final, so the daemon has to end that replay itself. It does that only once its [drain](replay-drain.md) has timed out.
 
+**Evictions.** At protocol version 8, a connection without a client [reports them](bug-4501-cluster-stop-ignores-evicted-drain.md) in the same way.
+
 **Cost.** A resuming library counts the notice like an overflow, so it repeats its joins in a smaller window.
 
 **Not covered.** A daemon that has abandoned a replay before the command reports that [with its last phase](bug-4044-cluster-stop-ignores-late-failure.md). A daemon of an earlier build reports nothing.

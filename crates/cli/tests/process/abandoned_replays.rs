@@ -103,6 +103,25 @@ fn cluster_stop_reports_abandoned_replays() {
     outcome.expect_failure(&["slow_reader", "reader", "@daemon-2"]);
 }
 
+/// Bug 4501. The messages behind the paused reader's replay exceed `history_bytes`, so its drain cannot refill them.
+#[test]
+fn cluster_stop_reports_an_evicted_drain() {
+    for version in ["protocol_version=8", "protocol_version=9"] {
+        let cluster =
+            start_cluster(&[version, "limits.receive_budget_bytes=67108864", "limits.history_bytes=33554432"]);
+        let mut reader = start_replay(&cluster, "reader", Transport::Socket);
+        reader.flush(Some(TIMEOUT)).unwrap();
+        let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
+        for _ in 0..12 * MESSAGE_COUNT {
+            sender.send_blocking(Service::Agreed, &["g"], &[0; PAYLOAD_BYTES], Some(TIMEOUT)).unwrap();
+        }
+        sender.flush(Some(TIMEOUT)).unwrap();
+        assert_eq!(cluster.query_metrics(1).clients.slow_reader_count, 0, "an eviction has preceded the stop");
+        let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
+        outcome.expect_failure(&["slow_reader", "daemon-2"]);
+    }
+}
+
 /// Bugs 2801 and 2901.
 #[test]
 fn cluster_stop_completes_the_replays_of_paused_readers() {

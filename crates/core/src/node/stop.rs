@@ -74,6 +74,10 @@ impl Stop {
         !self.has_queued_requests && clients.count_unconfirmed_requests() == 0
     }
 
+    fn has_evicted_reader(&self, context: &Context) -> bool {
+        self.initial_slow_reader_count < Some(context.output.count_slow_readers())
+    }
+
     fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
         self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
@@ -84,10 +88,13 @@ impl Stop {
         if delivery.stop_phase != StopPhase::Closing {
             self.has_replays_at_barrier = has_replays;
         }
+        let needs_eviction_report = !has_details(context) && self.has_evicted_reader(context);
         self.phase = match phase {
             StopPhase::Draining if !self.is_drained(clients) => return,
             StopPhase::Draining if !needs_drain && has_replays && has_details(context) => StopPhase::Replaying,
-            StopPhase::Draining if !needs_drain || self.final_replays.poll_end(context, clients, delivery) => {
+            StopPhase::Draining
+                if !needs_drain || self.final_replays.poll_end(context, clients, delivery, needs_eviction_report) =>
+            {
                 StopPhase::Drained
             }
             StopPhase::Replaying | StopPhase::Drained if delivery.stop_phase == StopPhase::Closing => {
@@ -112,10 +119,9 @@ impl Stop {
             && participant.has_handed_over_history()
     }
 
-    /// Before [`STOP_DETAILS_VERSION`], only this daemon reports that its stop has discarded events.
+    /// Before [`STOP_DETAILS_VERSION`], only this daemon learns of the events that its stop discards after its drains.
     fn select_last_phase(&self, context: &mut Context) -> StopPhase {
-        let has_loss =
-            self.has_replays_at_barrier || self.initial_slow_reader_count < Some(context.output.count_slow_readers());
+        let has_loss = self.has_replays_at_barrier || self.has_evicted_reader(context);
         if has_loss && has_details(context) {
             return StopPhase::ClosedWithLoss;
         } else if has_loss {

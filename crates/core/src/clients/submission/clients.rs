@@ -358,6 +358,11 @@ impl ClientTable {
         self.connections[&connection_id].is_joined(connection_id, group, delivery)
     }
 
+    /// Returns a key that no connection of this table has had.
+    pub fn find_unused_key(&self) -> ClientKey {
+        self.ids_by_client.len()
+    }
+
     pub fn connect_client(
         &mut self,
         config: &Config,

@@ -14,6 +14,9 @@ use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
+/// The connection that reports evictions, because the evicted ones have ended.
+const EVICTION_REPORTER_NAME: &str = "unnamed-slow-reader";
+
 impl Subscribers {
     pub fn iterate_replaying_clients(&self) -> impl Iterator<Item = ClientKey> {
         self.replays.keys().copied()
@@ -34,26 +37,46 @@ pub(crate) struct FinalReplays {
 
 impl FinalReplays {
     /// Returns whether every replay has ended, or the drains have timed out. In a stop of the cluster, the log then has
-    /// the report of that.
-    pub fn poll_end(&mut self, context: &mut Context, clients: &mut ClientTable, delivery: &mut Delivery) -> bool {
+    /// the report of that timeout, or else of an eviction if `needs_eviction_report`.
+    pub fn poll_end(
+        &mut self,
+        context: &mut Context,
+        clients: &mut ClientTable,
+        delivery: &mut Delivery,
+        needs_eviction_report: bool,
+    ) -> bool {
         if let Some(connection_id) = self.reported_id {
             return clients.find_connection(connection_id).is_none();
         }
-        let Some(client) = clients.subscribers.iterate_replaying_clients().next() else { return true };
         let is_cluster_stop = delivery.stop_phase == StopPhase::Draining;
+        let Some(client) = clients.subscribers.iterate_replaying_clients().next() else {
+            if is_cluster_stop && needs_eviction_report {
+                self.reported_id = report_eviction(context, clients, delivery);
+                context.wake_now();
+            }
+            return self.reported_id.is_none();
+        };
         let max_stall = context.get_absence_limit().max(context.get_duration(Timeouts::TAIL_WAIT));
         let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
         let has_timed_out = timer.check_timeout(context, clients, max_stall);
         if has_timed_out && is_cluster_stop {
             self.reported_id = report_abandonment(context, clients, delivery, client);
+            context.output.end_client(client, NoticeReason::SlowReader);
             context.wake_now();
         }
         has_timed_out && !is_cluster_stop
     }
 }
 
-/// Ends the connection as a slow reader, after a join of `$daemons`, whose views the stop's command receives.
-/// Returns its id.
+/// Calls [`report_abandonment`] for a new connection without a client. Returns `None` if a client has its name.
+fn report_eviction(context: &mut Context, clients: &mut ClientTable, delivery: &mut Delivery) -> Option<u64> {
+    let client = clients.find_unused_key();
+    clients.connect_client(context.config, client, EVICTION_REPORTER_NAME, false).ok()?;
+    report_abandonment(context, clients, delivery, client)
+}
+
+/// Disconnects `client` as a slow reader, after a join of `$daemons`, whose views the stop's command receives.
+/// Returns its connection's id.
 fn report_abandonment(
     context: &mut Context,
     clients: &mut ClientTable,
@@ -66,6 +89,5 @@ fn report_abandonment(
     clients.submit_request(&config, client, join, RecordType::Message, Some(delivery)).expect("no limit applies");
     let connection_id = clients.disconnect_client(client, ViewCause::SlowReader)?;
     delivery.groups.close_connection(connection_id);
-    context.output.end_client(client, NoticeReason::SlowReader);
     Some(connection_id)
 }
