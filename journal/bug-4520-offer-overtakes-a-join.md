@@ -10,6 +10,6 @@
 
 **Not built.** A refusal during any unconfirmed change is simpler. But a daemon of `torvane.toml` has 7.5 changes per second, so by calculation that would refuse most offers to a stream that is 0.1 s late.
 
-**Open rest,** by reading, and as in 0.3.0. A join or leave can be ordered between a payload and its release, or before a payload that a survivor has to fetch. If the stream ends before that view, the tail follows the client's own last view, and not the other members'.
+**Open rest,** by reading as in 0.3.0. A join or leave can be ordered between a payload and its release, or before a payload that a survivor has to fetch. If the stream ends before that view, the tail follows the client's own last view, and not the other members'. `tail_reaches_a_member_whose_daemon_lacks_its_join_view` is the expected failure.
 
 **Test.** `payload_overtakes_no_join_of_its_own_group` fails without the fix.

@@ -303,3 +303,27 @@ fn random_ring_losses_without_followers_keep_safe_messages_uniform() {
 fn random_ring_losses_with_followers_keep_safe_messages_uniform() {
     assert!(count_tail_deliveries((1..40).step_by(2)) > 0);
 }
+
+/// Returns the result of [`Setup::finish_run`] after a seventh client's join between a payload and its release.
+fn run_join_behind_held_message(is_view_lost: bool) -> (Vec<usize>, u64) {
+    let mut setup = start_with_held_message();
+    let joiner = setup.simulation.cluster.connect_client(setup.leaves[2], "joiner").unwrap();
+    setup.clients.push(joiner);
+    setup.simulation.cluster.join_group(joiner, "other");
+    setup.simulation.run_for(15 * MILLISECOND);
+    if is_view_lost {
+        setup.block_streams(2..3);
+    }
+    setup.simulation.cluster.join_group(joiner, "g0");
+    setup.simulation.run_for(15 * MILLISECOND);
+    setup.crash_ring();
+    setup.finish_run()
+}
+
+/// The open rest of bug 4520.
+#[test]
+#[should_panic(expected = "the tail omitted a member")]
+fn tail_reaches_a_member_whose_daemon_lacks_its_join_view() {
+    assert_eq!(run_join_behind_held_message(false), (vec![1; 7], 7));
+    assert_eq!(run_join_behind_held_message(true), (vec![1; 7], 7), "the tail omitted a member");
+}
