@@ -36,5 +36,5 @@ A drain there reports no gap: behind a partition, the generation and its history
 ## Limits
 
 - A daemon whose barrier precedes the signals that end the quorum has no drain. Its clients get `slow_reader`, and then have no daemon to resume on.
-- The survivors' stores must prove the rest complete. Crashed holders can prevent that, and a round that ends beyond the stores fails as a whole.
+- The survivors' stores must prove the rest complete. Crashed holders can prevent that, and the client then gets the messages before the first gap, and `slow_reader`.
 - A replay whose SUBSCRIBE has no position at the loss gets the messages up to its daemon's position, and then `slow_reader`. That daemon was no recipient of later messages, and cannot tell whether any exist.

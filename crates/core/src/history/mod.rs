@@ -60,6 +60,8 @@ pub(crate) struct Environment<'a> {
     pub is_busy: bool,
     /// Whether it is in contact with a quorum.
     pub is_available: bool,
+    /// Whether it has left the lost generation, so that no store gets further messages.
+    pub is_lost: bool,
     pub is_stopping: bool,
     /// Whether its stop has removed it from the generation, so that it exits after its handover.
     pub is_exiting: bool,

@@ -39,7 +39,18 @@ impl Service {
     fn split_environment(&mut self) -> (&mut History, Environment<'_>) {
         let Self { history, members, followers, daemons: former_daemons, reserved_bytes, .. } = self;
         let (reserved_bytes, is_stopping) = (*reserved_bytes, true);
-        (history, Environment { members, followers, former_daemons, reserved_bytes, is_stopping, ..Default::default() })
+        (
+            history,
+            Environment {
+                members,
+                followers,
+                former_daemons,
+                reserved_bytes,
+                is_stopping,
+                is_lost: true,
+                ..Default::default()
+            },
+        )
     }
 }
 

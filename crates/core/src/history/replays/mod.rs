@@ -303,6 +303,7 @@ impl Replays {
         }
         let (leader, max_position) = self.select_expired_leader(leader).unwrap_or((leader, u64::MAX));
         let Replay { span: Span { after, through }, round_length, failure, .. } = self.replays[&leader];
+        let max_position = max_position.min(self.replays[&leader].find_bisection_position().unwrap_or(u64::MAX));
         let mut span = Span { after, through: after.saturating_add(round_length).min(max_position) };
         let mut clients = vec![leader];
         let others = self.replays.iter().filter(|&(&client, each)| client != leader && each.needs_round());
@@ -350,6 +351,7 @@ impl Replays {
                     context,
                     position,
                     Evidence { directory: &self.directory, is_conclusive, is_available },
+                    environment.is_lost,
                 );
             }
         }
@@ -398,6 +400,12 @@ impl Replays {
                 (self.density, self.messages) = (messages.frames.len() as f64 / length, Some(messages));
             }
             (Err(RoundError::TooLarge), _) => participants.for_each(shorten_round),
+            // The survivors can lack the end of a lost generation, and its drains need every message before the first gap.
+            (Err(RoundError::Incomplete { .. }), Purpose::Pages(_))
+                if environment.is_lost && self.directory.includes_leaves && span.through - span.after > 1 =>
+            {
+                participants.for_each(|(_, replay)| replay.incomplete_position = span.through)
+            }
             (Err(RoundError::Incomplete { is_conclusive }), Purpose::Pages(leader)) => {
                 let (directory, is_available) = (&self.directory, environment.is_available);
                 let has_expired = span.after < directory.find_expired_position();

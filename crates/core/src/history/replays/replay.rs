@@ -44,6 +44,8 @@ pub(super) struct Replay {
     /// The lookups of prefixes in the messages of the round with `round_number`.
     lookup_count: usize,
     pub failure: Option<Failure>,
+    /// In a lost generation, the end of the last incomplete round, or 0. The rounds bisect the positions up to it.
+    pub incomplete_position: u64,
     pub gap: Option<HistoryGap>,
 }
 
@@ -74,6 +76,7 @@ impl Replay {
             served_number: 0,
             lookup_count: 0,
             failure: None,
+            incomplete_position: 0,
             gap: None,
         }
     }
@@ -91,6 +94,12 @@ impl Replay {
     /// Whether its next position is in `span`.
     pub fn continues_in(&self, span: Span) -> bool {
         !self.needs_start && !self.span.is_empty() && span.contains(self.span.after + 1)
+    }
+
+    /// Returns the limit of the next round's end, unless no incomplete round ends after the present position.
+    pub fn find_bisection_position(&self) -> Option<u64> {
+        let remaining_count = self.incomplete_position.saturating_sub(self.span.after);
+        (remaining_count > 0).then(|| self.span.after + remaining_count.div_ceil(2))
     }
 
     /// Notes that the filter of the round `round_number` includes this replay's.
@@ -160,13 +169,14 @@ impl Replay {
     }
 
     /// Takes the result of a search for the oldest position. One that omits unexpired messages needs the same evidence
-    /// as [`HistoryGap::Lost`].
-    pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence) {
+    /// as [`HistoryGap::Lost`]. If the generation `is_lost`, the search can have failed at the history's end instead.
+    pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence, is_lost: bool) {
         let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
         let limit_position = match evidence.is_conclusive {
             true => directory.find_limit_position(context),
             false => directory.find_common_limit_position(context),
         };
+        let position = if is_lost { position.min(limit_position) } else { position };
         if position <= limit_position
             || failure.is_confirmed(directory, context.get_duration(Timeouts::HISTORY_LOSS_WAIT))
         {

@@ -132,26 +132,27 @@ fn drain_behind_a_partition_ends_without_a_gap() {
     assert_eq!(setup.simulation.finish_run().analysis.summary.history_unavailable_count, 0);
 }
 
-/// The open rest of bug 2906. The surviving ring member lacks the last entries before the SUBSCRIBE, which are for
-/// another group, and has every message of the replay.
+/// Bug 2906. The surviving ring member lacks the last entries before the SUBSCRIBE, which have a
+/// message to `group`.
 #[test]
-#[should_panic(expected = "the drain omitted stored messages")]
 fn drain_delivers_the_history_of_a_survivor_that_lacks_the_last_entries() {
-    for survivor_index in 0..3 {
-        let mut setup = start_with_history(9);
+    let variants = [(9, "other"), (9, "old"), (8, "old")];
+    for (survivor_index, (protocol_version, group)) in (0..3).flat_map(|index| variants.map(|each| (index, each))) {
+        let mut setup = start_with_history(protocol_version);
         let survivor = setup.ring.remove(survivor_index);
         let rules = vec![
             LinkRule::impair_inbound(&setup.leaves[1..2], Filter::Kind("History"), BLOCKED),
             LinkRule::impair_inbound(&[survivor], Filter::Kind("Entry"), BLOCKED),
         ];
         let fault = setup.simulation.cluster.inject_fault(Fault::Noise(rules));
-        setup.send_message(1, "other");
+        setup.send_message(1, group);
         let reader = connect_slow_reader(&mut setup);
         setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.ring.clone()));
         setup.simulation.run_for(10 * MILLISECOND);
         setup.simulation.cluster.heal_fault(fault);
         wait_for_notice(&mut setup, reader);
         let message_count = setup.simulation.cluster.get_replay_extent(reader).1;
-        assert_eq!(message_count, MESSAGE_COUNT, "the drain omitted stored messages: survivor = {survivor}");
+        assert_eq!(message_count, MESSAGE_COUNT, "the drain omitted stored messages: survivor = {survivor}, {group}");
+        setup.finish_run();
     }
 }
