@@ -64,6 +64,6 @@ impl Sub<SignedTime> for Time {
 
     #[inline]
     fn sub(self, earlier: SignedTime) -> Duration {
-        Duration::from_nanos(self.0.saturating_sub_signed(earlier.0))
+        Duration::from_nanos(self.0.saturating_add_signed(earlier.0.saturating_neg()))
     }
 }
