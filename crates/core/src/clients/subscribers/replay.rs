@@ -225,6 +225,10 @@ impl Replay {
                     self.report_gap(output, HistoryGap::FuturePosition);
                 }
             }
+            // No query gets a position any more, so the cursor cannot be checked.
+            (ReplayPhase::New | ReplayPhase::QueryingPosition, _) if has_ended => {
+                self.evict_reader(output, "the lost stream, which has no event after its cursor")
+            }
             _ => {}
         }
     }
