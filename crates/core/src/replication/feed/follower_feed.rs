@@ -252,7 +252,10 @@ impl FollowerFeed {
             }
             load.total_peak_delay_us = load.total_peak_delay_us.saturating_sub(own_load.total_peak_delay_us);
             let round_trip = self.channel.sender.round_trip.get_min();
-            self.jitter_margin = compute_jitter_margin(context, round_trip, load.get_mean_peak_delay());
+            // After a relief, the moved daemons count twice and have no delays yet, which lowers the mean.
+            let is_silent = silence > context.get_duration(Timeouts::RELIEF_SILENCE);
+            let min_margin = if is_silent { self.jitter_margin } else { Duration::ZERO };
+            self.jitter_margin = compute_jitter_margin(context, round_trip, load.get_mean_peak_delay()).max(min_margin);
         }
         let silence_limit = limit.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + self.jitter_margin);
         self.needs_relief = silence + context.get_duration(Timeouts::MIN_RELIEF_LEAD) < silence_limit
