@@ -32,7 +32,7 @@ The table is from the host model, with one run each: `measured`, 400 hosts, 150,
 The hold and the order of the roles were not measured separately at this size. On `bursts`, with an outage of 6 s and the third row's build, the wait was 1,084 ms, while one follower with steal time lagged until its demotion.
 The crash itself costs 1.1 s in every row, because four detections follow each other.
 
-**On 400 real hosts,** 7f19a9b0 ran once with resuming clients and an outage of 8 s. The check passed, nothing was refused, and no resumption expired.
+**On 400 real hosts,** 8b753b12 ran once with resuming clients and an outage of 8 s. The check passed, nothing was refused, and no resumption expired.
 The highest p99 of one second after the restart was 1.04 s for agreed and 1.35 s for safe messages, against 4.3 s before, and it stayed above 0.5 s for 9 s. The ring still took three reformations, with one new member each.
 The report's longest wait is 18 s. On one host, the waits of that size all began at the crash, so they are probably those of messages that restarted clients sent again after their replays. So the longest wait among the other zones alone is not known, and the target of 2 s is not shown.
 

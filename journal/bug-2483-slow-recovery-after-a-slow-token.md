@@ -1,4 +1,4 @@
-# 2483: requests stay unordered after a slow link and a slow token (open)
+# 2483: requests stay unordered after a slow link and a slow token (no longer seen)
 
 **Found by** the seeds 8400001462, 8400003862 and 8400009878. Each gives one host a link of 6 to 10 MB/s and delays its tokens for seconds, beside other faults. Some request is still unordered 18 to 26 s after the faults end. The seed 8400011542 has the same symptom after 28 s, and its faults were not examined.
 

@@ -11,3 +11,5 @@
 **Limits.** The read-ahead still needs heap for the decoded backlog, so such a reader can get the error. The library's other `ArrayDeque`s remain.
 
 **Test.** `HeapLimitTest.queuedEventsRemainAfterOutOfMemoryError` fills a heap with queued events.
+
+**Open lead.** Under heap exhaustion, at least five sends were delivered twice in 1 of 19 runs, which did not repeat. By reading, an error in `recordLoss`, `recordResend` or `writeBytes` could cause that.

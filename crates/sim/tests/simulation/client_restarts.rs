@@ -54,22 +54,34 @@ fn join_and_message_of_a_running_client_overtake_the_joins_of_new_clients() {
     simulation.finish_run();
 }
 
-/// Bug 4521.
-#[test]
-fn joins_behind_a_safe_message_delay_no_other_client() {
+/// One client joins 60 groups behind a safe message that waits for a paused leaf. Another client then joins `other`.
+fn assert_join_overtakes_held_joins(get_group: impl Fn(usize) -> String) {
     let mut simulation = start_cluster(9);
     let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
     let [blocked_client, new_client] =
         ["blocked", "new"].map(|name| simulation.cluster.connect_client(leaves[0], name).unwrap());
     let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[1]]));
     assert!(simulation.cluster.send_message(blocked_client, Service::Safe, &["safe"], 100));
-    (0..60).for_each(|index| simulation.cluster.join_group(blocked_client, &format!("g{index}")));
+    (0..60).for_each(|index| simulation.cluster.join_group(blocked_client, &get_group(index)));
     simulation.cluster.join_group(new_client, "other");
     simulation
         .wait_until("the new client has joined", SECOND, |cluster| cluster.count_unordered_requests(new_client) == 0);
-    assert_eq!(simulation.cluster.count_unordered_requests(blocked_client), 61);
+    assert_eq!(simulation.cluster.count_unordered_requests(blocked_client), 61, "the join has waited for the release");
     simulation.cluster.heal_fault(pause);
     simulation.finish_run();
+}
+
+/// Bug 4521.
+#[test]
+fn joins_behind_a_safe_message_delay_no_other_client() {
+    assert_join_overtakes_held_joins(|index| format!("g{index}"));
+}
+
+/// Bug 4600.
+#[test]
+#[should_panic(expected = "the join has waited for the release")]
+fn changes_behind_a_safe_message_delay_no_other_member_of_their_group() {
+    assert_join_overtakes_held_joins(|_| "other".into());
 }
 
 /// Returns the number of positions that the exits of all clients take.
