@@ -21,3 +21,10 @@ fn stop_with_a_drain_and_packet_loss_ends_within_removal_timeout() {
 fn cursor_at_the_end_of_a_lost_stream_does_not_delay_the_notice() {
     run_seed(4_046_008_082, TraceLevel::Off);
 }
+
+/// Bug 4584. `removal_timeout` is 1 s, and the drain makes no progress for 3 s.
+#[test]
+#[should_panic(expected = "no fault explains the end of its replay")]
+fn stalled_drain_delays_no_notice_beyond_twice_removal_timeout() {
+    run_seed(4_046_400_032, TraceLevel::Off);
+}
