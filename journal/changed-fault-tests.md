@@ -245,3 +245,5 @@ A model that wrote none of the changes read the diff of all tests, the checker, 
 | The scripts of 2501, 2502, 2506 and 2507 | Deleted for simulations | They now must pass. Those of 2501 and 2502 assert the roles instead of the latency, and that of 2502 has loss instead of a throttled CPU |
 | The survivors of a random ring loss agree | At protocol version 8, only after the loss of a minority | As strict: only new seeds run at that version |
 | The state file's test, `test_tail.py`, the tail's model, the test of 3107, the script of 3003, `history/verdicts.rs`, `HeapLimitTest`, `no-safe-wait`, `no-handover` | Further assertions or actions, or moved code | Stricter, or as strict |
+
+Three later changes were read by somebody who did not write them. A ring loss at version 8 requires agreement only after the loss of a minority: those runs are new, and the guarantees promise no more at that version. The reload episode restores only the timeouts, which changes no run at version 9. The drain beyond a survivor's history was an expected failure, and now requires every message.
