@@ -60,3 +60,5 @@ The views of the joins alone take about 1.9 s on each host, and flow control the
 
 3,000 resuming clients restarted after 5 s on 400 real hosts. In the model, after an absence of 2 s, the other clients wait for at most 0.3 s, and the replays take a median of 2.1 s and at most 2.5.
 A client's requests wait for its own replay, which a follower serves at about the rate at which it has recorded. So the wait is probably the restarted clients' own, and about as long as their absence. That was not changed.
+
+[The last comparison](where-the-time-goes.md#the-comparison-with-19671fec) has both builds on the same 400 hosts. It misses the target of 2 s.

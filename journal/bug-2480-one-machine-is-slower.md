@@ -1,4 +1,4 @@
-# 2480: one machine without followers is slower than 0.2.0
+# 2480: one machine without followers is slower than 0.2.0 (partly fixed)
 
 **Found by** the comparison of a release with its predecessor. Five alternated pairs of `torvane.toml`, for 15 s with thin LTO and new seeds, compared 3ef1fb0 with 184a1339. All passed the checker.
 
@@ -49,6 +49,17 @@ At 150,000 sends/s, f3dab886 had 9,400 faults/s and 3ef1fb0 1,200. The latencies
 | With all three changes | 10.0, 9.8, 10.5 | 167, 156, 117 |
 
 **No difference in the CPU time for each message exceeds that noise,** partly because a member spends free time on more polls.
+
+## At the full size
+
+Each comparison alternated four pairs of `torvane.toml` for 15 s, with thin LTO and new seeds, on an otherwise idle machine. The second machine was slower. Each cell has the agreed p99 in ms of each run.
+
+| Machine | Earlier build | This one |
+| --- | --- | --- |
+| First | 3ef1fb0: 19, 21, 16, 16 | 24, 21, 19, 19 |
+| Second | 19671fec: over 5,000 with 5% refused and 3.9 cores of steal time, 239, 453, 32 | 107, 63, 43, 39 |
+
+**The target of 1.0 times 3ef1fb0 is missed:** the medians give 1.13, and the p50 is 17% higher. But near saturation, 19671fec built up a backlog in two runs with hardly any steal time, and this build in none.
 
 ## Not changed
 

@@ -54,7 +54,7 @@ A first request timed out in its source's queue, and the reader then discarded t
 | A late reply counts, and the wait at any source extends all timeouts | 3.7 s |
 | **Both** | 3.7 s. The sources served no more than the rounds used |
 
-**Wrong guess:** that the followers served a quarter of their rate. They sent as much once the load had ended, and their scans used the rest. These changes have not run on real hosts yet.
+**Wrong guess:** that the followers served a quarter of their rate. They sent as much once the load had ended, and their scans used the rest. On 400 poorer hosts, every client was then [live after 11.7 s](where-the-time-goes.md#the-comparison-with-19671fec), but the peak remained.
 
 **What remains.** In the model, the peak at the restart lasts 0.5 s. Its probable cause is the records that change no membership, such as each replay's query of its position, which no window limits. That was not isolated.
 

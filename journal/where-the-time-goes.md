@@ -259,10 +259,79 @@ A host with one core of steal time had 7 to 11 ms more before its socket, and 3 
 
 **Question.** Do the offers of safe payloads shorten the round's tail on real hosts, where a part of the queue is in the tunnel? How often would the early demotion remove a follower that recovers by itself? The host model was fitted to neither. Good hosts have few late followers, so some runs take 60% of both cores of eight hosts, for 5 s each.
 
+[The offers](safe-offers.md#what-each-part-gains) and [the demotions](demotion-budget.md) have those runs. One run of each variant did not separate either from the noise.
+
 ## The merged changes on 400 hosts
 
 **Question.** Do the budget, the offers and the held admissions shorten the tail at the full size, against 19671fec on the same hosts? Does every resuming client of a zone or of a quarter get its messages, and how long do the others wait? The tail is the worst of 400 hosts, and the load of a mass restart grows with their number.
 
+The build is 8b753b12 with thin LTO. The hosts' steal time doubled within these twelve minutes, so only the first two rows compare.
+
+| Run | Agreed | Safe | Steal time, cores | Demotions as slow | Checker |
+| --- | --- | --- | --- | --- | --- |
+| `torvane.toml`, 30 s | 36 / 108 | 100 / 261 | 62 | 15 | Passed |
+| The same with 19671fec | 33 / 98 | 97 / 696 | 77 | 7 | Passed |
+| `resuming-quarter.toml` | 48 / 416 | 133 / 1,114 | 91 | 16 | A member was replaced |
+| `resuming-zone.toml` | 50 / 598 | 154 / 1,057 | 88 | 1 | Passed |
+| `torvane-faults.toml` | 47 / 231 | 134 / 602 | 115 | 25 | Passed |
+| `torvane.toml` with 150 replicas, 20 s | 44 / 124 | 148 / 360 | 127 | 10 | A member was exchanged |
+| With 100, and no early demotion | 47 / 124 | 133 / 492 | 112 | 4 | The same |
+
+No resumption failed, but the replays needed 26 and 28 s. Their readers [discarded most of what was served](bug-3302-restart-of-many-clients.md#on-400-hosts), which no smaller run had shown.
+
 ## The comparison with 19671fec
 
 **Question.** With the later fixes of the replays and the stall window, do the required figures hold in alternated, checked runs on the same 400 hosts? One pair was within the noise for agreed messages, and the fault workloads have no baseline on equal hosts.
+
+The new build is 90bf7e98, and both have fat LTO. These hosts were poor: they lost 102 to 141 cores to steal time. Each row is one checked run of `torvane.toml` for 25 s, in the order of the runs.
+
+| Build | Seed | Agreed | Safe | Longest wait | Demotions as slow | Checker |
+| --- | --- | --- | --- | --- | --- | --- |
+| The limit | | 16 | 24 | | | |
+| 19671fec | 7101 | 51 / 171 | 166 / 573 | 1,118 | 8 | Passed |
+| New | 7101 | 48 / 112 | 130 / 291 | 648 | 17 | **Violates P10.3:** a member was exchanged |
+| New | 7102 | 51 / 140 | 143 / 322 | 613 | 15 | Passed |
+| 19671fec | 7102 | 45 / 118 | 134 / 481 | 848 | 10 | Passed |
+| 19671fec | 7103 | 43 / 139 | 135 / 709 | 1,344 | 10 | Passed |
+| New | 7103 | 44 / 109 | 122 / 322 | 777 | 9 | Passed |
+
+The median safe p99 is 322 against 573 ms, or 0.56 times, with or without the failed run. The agreed one is 112 against 139, which is within the spread of the runs.
+
+| Target | Required | Result, and 19671fec | |
+| --- | --- | --- | --- |
+| Safe p99 | 0.6 times | 0.56 times | Met. The goal of 50 / 100 ms is not |
+| A zone crashes and restarts | 2 s | Until 2 s after the restart, 1.7 s against 6.5. But the joins now come later: over all 14 s, 5.0 s against 6.7, and the highest p99 of a second is 2.4 s against 4.9 | **Missed** |
+| `torvane-faults.toml` | 0.6 s, no healthy daemon loses its role | 0.45 to 1.2 s, against 0.3 to 1.1. 25 demotions against 12 | **Missed,** and no gain |
+| `resuming-quarter.toml` | 300 ms, no reformation | 330 ms at the exits, and up to 1.9 s for 5 s at the restart. A member was exchanged before the fault. Every client was live after 11.7 s | **Missed.** 19671fec did not run on these hosts |
+| `resuming-zone.toml` | Live within 20 s | No `history_unavailable`, and live after 24 s. The p99 of a second was 1.4 to 3.4 s for the run's last 14 s | **Missed** |
+| `resuming-rack.toml` | The same | No `history_unavailable`. Live after at most 16 s, and no second had a p99 above 0.6 s | Met |
+| Weak uplinks, in the model | The full load within 5 s | The rate after 3.5 to 5 s, with a backlog that had not drained | **Missed** |
+| One machine | 1.0 times 3ef1fb0 | [1.13 times](bug-2480-one-machine-is-slower.md#at-the-full-size) | **Missed** |
+
+The last run of the new build, for all hosts together. The report does not keep the phases of each host:
+
+| Phase, ms | Limit | Median | Slowest 1% | 19671fec, the run before it |
+| --- | --- | --- | --- | --- |
+| Leaf to upstream, and back | 2 | 6.8 | 32 | 6.3 / 31 |
+| Intake | 2 | 3.7 | 15 | 3.4 / 15 |
+| Backups | 2 | 6.8 | 21 | 6.6 / 21 |
+| Ordering | 6 | 20 | 44 | 19 / 44 |
+| The commit, as a part of that | 3 | 6.3 | 17 | 6.0 / 20 |
+| Payload wait | 0 | 0 | 15 | 0 / 16 |
+| Stream, and back | 4 | 5.0 | 30 | 4.7 / 29 |
+| Safe round | 10 | **80** | **285** | 96 / 671 |
+
+| Cores of 2: the median host, the 90th percentile and the last | Replica | Leaf |
+| --- | --- | --- |
+| The daemon runs | 0.43, 0.47, 0.52 | 0.07, 0.09, 0.14 |
+| The tunnel, the kernel and the clients | 0.78, 0.87, 0.92 | 0.22, 0.30, 0.37 |
+| Steal time | 0.09, 0.22, 0.36 | 0.31, 0.84, 1.11 |
+| Idle. None uses its disk | 0.68, 0.82, 0.99 | 1.38, 1.72, 1.86 |
+| Mbit/s out | 294, 330, 362 | 3, 3, 63 |
+
+On these hosts, the typical agreed message takes 2.8 times the limit, and a safe one 5 times. These stand in the way:
+
+1. **A release waits for the stalled host itself.** A tenth of the leaves lose over 0.8 cores, and [the traces](safe-offers.md#what-stands-in-the-way) end with those. No second path can avoid that.
+2. **A follower still has only 0.7 idle cores.** [Its traffic](follower-traffic.md) has no avoidable part, and more replicas gained nothing.
+3. **Joins and replays use those cores.** After a zone's restart, two thirds of the followers serve them, and the refill is [slow](bug-2261-restart-of-a-zone.md#what-remains).
+4. **Members are exchanged for their scores.** That occurred in 4 of the 8 runs of the new builds without a daemon's fault, and in none of the 4 of 19671fec. Each such run had over 110 cores of steal time. It was not traced, and can be a regression.
