@@ -156,3 +156,32 @@ fn drain_delivers_the_history_of_a_survivor_that_lacks_the_last_entries() {
         setup.finish_run();
     }
 }
+
+/// The reader subscribes to 6 MB of history 100 ms before the loss of the ring. Its daemon gets each page `delay` late.
+fn drain_large_replay(delay: std::time::Duration) {
+    let mut setup = Setup::new();
+    for _ in 0..MESSAGE_COUNT {
+        assert!(setup.simulation.cluster.send_message(setup.clients[0], Service::Agreed, &["old"], 30_000));
+        setup.simulation.run_for(5 * MILLISECOND);
+    }
+    let impairment = ordercast_sim::Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    let rules = [Filter::Kind("History"), Filter::Kind("ControlFragment")]
+        .map(|filter| LinkRule::impair_inbound(&setup.leaves[1..2], filter, impairment));
+    setup.simulation.cluster.inject_fault(Fault::Noise(rules.to_vec()));
+    let reader = connect_slow_reader(&mut setup);
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.ring[..2].to_vec()));
+    setup.simulation.wait_until("the reader's notice", 60 * SECOND, |cluster| !cluster.is_open(reader));
+    assert_eq!(setup.simulation.cluster.get_replay_extent(reader).1, MESSAGE_COUNT, "the drain is incomplete");
+}
+
+#[test]
+fn large_drain_on_a_short_path_is_complete() {
+    drain_large_replay(MILLISECOND);
+}
+
+/// Bug 4623.
+#[test]
+#[should_panic(expected = "the drain is incomplete")]
+fn large_drain_on_a_long_path_is_complete() {
+    drain_large_replay(80 * MILLISECOND);
+}
