@@ -137,6 +137,26 @@ fn steal_time_under_load_moves_a_follower_but_no_member() {
     assert_eq!(outcome.list_demoted_hosts(), BTreeSet::from([follower]));
 }
 
+/// Bug 4860. A hypervisor takes its steal time in stalls.
+#[test]
+fn stalls_move_a_member_only_if_its_steal_time_does_not_explain_them() {
+    for has_steal_time in [false, true] {
+        let simulation = start_cluster(build_parameters(HOST_COUNT), |_| true);
+        let mut loaded = LoadedCluster::load_simulation(simulation, build_workload(100));
+        let (cluster, member) = (&mut loaded.simulation.cluster, loaded.ring[1]);
+        cluster.steal_time_hosts.extend(has_steal_time.then_some(member));
+        let pattern = StallPattern {
+            run_time: 140 * MILLISECOND..=140 * MILLISECOND,
+            stall_time: 35 * MILLISECOND..=35 * MILLISECOND,
+        };
+        cluster.inject_fault(Fault::Stalls(vec![member], pattern));
+        loaded.simulation.run_for(12 * SECOND);
+        let is_member = loaded.simulation.cluster.list_ring_members().contains(&member);
+        assert_eq!(is_member, has_steal_time, "has_steal_time = {has_steal_time}");
+        loaded.finish_run().assert_max_reformations(usize::from(!has_steal_time));
+    }
+}
+
 /// Bug 2367.
 #[test]
 fn short_pause_of_a_follower_suspends_nobody_if_all_hosts_have_jitter() {

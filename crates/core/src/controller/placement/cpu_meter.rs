@@ -13,7 +13,7 @@ const MAX_INITIAL_WORK_S: f64 = 2.0;
 /// Each wake-up can wait, so an idle host waits as if it had the work of this many cores. See `journal/host-scores.md`.
 const IDLE_CORE_COUNT: f64 = 0.2;
 /// A longer stall counts as this. It is a pause, which the failure detector handles.
-const MAX_STALL: Duration = Duration::from_millis(50);
+pub(super) const MAX_STALL: Duration = Duration::from_millis(50);
 /// The stalls of this many samples count, without those of the worst half. Only recurring ones thus move a role.
 const STALL_SAMPLE_COUNT: usize = 8;
 const IGNORED_STALL_SAMPLE_COUNT: usize = 4;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 
+use super::cpu_meter::MAX_STALL;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::controller::failure_detector::{SlowReplicaDetector, compute_median};
 use crate::sequencer::Sequencer;
@@ -51,7 +52,7 @@ struct Entry {
     /// When it was last found weak.
     weak_at: Option<Time>,
     score: Option<u32>,
-    /// The score without the waits for the hypervisor and for a core.
+    /// The score without the waits for the hypervisor and for a core, and without the delays that steal time can cause.
     stable_score: Option<u32>,
 }
 
@@ -146,8 +147,8 @@ impl Scores {
         let usual_run_queues = compute_usual_values(|metrics| metrics.run_queue_permille);
         let usual_stalls = compute_usual_values(|metrics| metrics.stall_us).map(|usual| usual.max(TOLERATED_STALL_US));
         let replicas = reports.values().filter(|(is_replica, _)| *is_replica);
-        let role_steal =
-            compute_median(replicas.map(|(_, metrics)| metrics.steal_permille)).min(MAX_ROLE_STEAL_PERMILLE);
+        let median_steal = compute_median(replicas.map(|(_, metrics)| metrics.steal_permille));
+        let role_steal = median_steal.min(MAX_ROLE_STEAL_PERMILLE);
         let steal_weight = STEAL_WEIGHTS[usize::from(sequencer.has_client_groups())];
         let compute_slowness = |&(is_replica, metrics): &(bool, CpuMetrics)| {
             let run_queue = metrics.run_queue_permille.saturating_sub(usual_run_queues[usize::from(is_replica)]);
@@ -158,13 +159,20 @@ impl Scores {
         let median_slowness = f64::from(compute_median(reports.values().map(compute_slowness)));
         let median_time = f64::from(compute_median(reports.values().map(|(_, metrics)| metrics.reference_ns)).max(1));
         for (&slot, entry) in &mut self.entries {
-            let cpu_ratios = reports.get(&get_host(slot)).map_or([1.0; 2], |report @ &(is_replica, metrics)| {
+            let lateness_ratio = entry.lateness / MEDIAN_SCORE;
+            let ratios = reports.get(&get_host(slot)).map_or([1.0 + lateness_ratio; 2], |report| {
+                let &(is_replica, metrics) = report;
                 let stall_us = metrics.stall_us.saturating_sub(usual_stalls[usize::from(is_replica)]);
-                [f64::from(compute_slowness(report)) / median_slowness, f64::from(metrics.reference_ns) / median_time]
-                    .map(|ratio| ratio + f64::from(stall_us) / f64::from(TOLERATED_STALL_US))
+                let delay_ratio = f64::from(stall_us) / f64::from(TOLERATED_STALL_US) + lateness_ratio;
+                // Stalls of the longest kind delay an input by half of their length, for their share of the time.
+                let steal_share = f64::from(metrics.steal_permille.saturating_sub(median_steal)) / 1000.0;
+                let steal_ratio = steal_share * MAX_STALL.as_micros() as f64 / 2.0 / f64::from(TOLERATED_STALL_US);
+                [
+                    f64::from(compute_slowness(report)) / median_slowness + delay_ratio,
+                    f64::from(metrics.reference_ns) / median_time + (delay_ratio - steal_ratio).max(0.0),
+                ]
             });
-            [entry.score, entry.stable_score] =
-                cpu_ratios.map(|ratio| Some((MEDIAN_SCORE * ratio + entry.lateness) as u32));
+            [entry.score, entry.stable_score] = ratios.map(|ratio| Some((MEDIAN_SCORE * ratio) as u32));
         }
     }
 
