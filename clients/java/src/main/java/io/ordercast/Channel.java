@@ -1,10 +1,10 @@
 package io.ordercast;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +62,12 @@ final class Channel {
   /** Whether the owner has accepted the handshake. */
   private boolean isOpen;
 
-  private final Deque<Request> requests = new ArrayDeque<>();
+  /** See {@link #abortClient}. */
+  private Error fatalError;
+
+  /** An ArrayDeque loses all its elements if it fails to grow. */
+  private final Deque<Request> requests = new LinkedList<>();
+
   private Request partialRequest;
 
   /**
@@ -118,6 +123,32 @@ final class Channel {
     flushRequestedBytes = 0;
     lastSendBytes = 0;
     refusedCount = 0;
+  }
+
+  /**
+   * Ends the client for good, without an allocation, and returns {@code error}. That has
+   * interrupted a change of several fields, whose state could now repeat or lose a send or an
+   * event.
+   */
+  Error abortClient(Error error) {
+    fatalError = error;
+    resumption = null;
+    isOpen = false;
+    monitor.signalChange();
+    return error;
+  }
+
+  boolean isAborted() {
+    return fatalError != null;
+  }
+
+  /** Closes the socket of an aborted client, and throws the cause. */
+  void requireIntactState() throws ClosedException {
+    if (fatalError != null) {
+      transport.endConnection(new ClosedException(fatalError));
+      disconnect();
+      throw new ClosedException(fatalError);
+    }
   }
 
   boolean isWriteClosed() {
@@ -247,6 +278,7 @@ final class Channel {
     advanceRequests();
     boolean isExpired = false;
     while (hasUnconfirmedSend()) {
+      requireIntactState();
       if (session.endError != null && resumption == null) {
         throw session.endError.withCurrentStackTrace();
       }
@@ -266,6 +298,7 @@ final class Channel {
       isExpired = Clock.readTime() >= deadline;
       pollSocket();
     }
+    requireIntactState();
     if (resumption != null && resumption.takeUnreportedOutcome()) {
       throw new OutcomeUnknownException(resumption.unknownSends);
     }
@@ -348,6 +381,7 @@ final class Channel {
   /** A failure settles {@code request}. */
   private double restoreConnection(Request request) {
     try {
+      requireIntactState();
       return restorer.restoreConnection();
     } catch (OrdercastException error) {
       if (!request.isSettled) {
@@ -420,7 +454,11 @@ final class Channel {
       } else if (!transport.startFrame(frame)) {
         break;
       } else if (dueFrame != null) {
-        pendingFrames.markFrameWritten(requestIndex, endBytes);
+        try {
+          pendingFrames.markFrameWritten(requestIndex, endBytes);
+        } catch (Error error) {
+          throw abortClient(error);
+        }
         lastSendBytes = Frames.isSend(frame) ? endBytes : lastSendBytes;
       } else {
         partialRequest = request;
@@ -459,7 +497,11 @@ final class Channel {
     if (resumption == null) {
       return;
     }
-    resumption.applyAnswers(session);
+    try {
+      resumption.applyAnswers(session);
+    } catch (Error error) {
+      throw abortClient(error);
+    }
     while (partialRequest == null && !requests.isEmpty()) {
       Request request = requests.element();
       if (request.isRedundant()) {
@@ -505,9 +547,9 @@ final class Channel {
   }
 
   private void awaitConfirmation(Request flush) {
+    confirmations.put(flush, session.sentBytes);
     requests.remove();
     flushTargetBytes = session.sentBytes;
-    confirmations.put(flush, session.sentBytes);
   }
 
   private void settleConfirmations() {
@@ -558,7 +600,11 @@ final class Channel {
     if (failure == null && Frames.isSend(request.frame)) {
       lastSendBytes = session.sentBytes;
     }
-    request.error = request.complete(failure);
+    try {
+      request.error = request.complete(failure);
+    } catch (Error error) {
+      throw abortClient(error);
+    }
     request.isSettled = true;
     isEndReported |= request.error != null && failure != null && failure.isEnding();
   }

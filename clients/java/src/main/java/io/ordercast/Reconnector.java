@@ -34,8 +34,10 @@ final class Reconnector {
   /** Null without the option. */
   private final Resumption resumption;
 
-  /** The application's cursor at the start of close, which discards events and can reconnect. */
+  /** The application's cursor at an abort, or at the start of close, which can reconnect. */
   private Cursor finalCursor;
+
+  private boolean hasFinalCursor;
 
   private Member member;
   private boolean isConnecting;
@@ -61,7 +63,7 @@ final class Reconnector {
   }
 
   Optional<Member> getMember() {
-    return Optional.ofNullable(isClosed ? null : member);
+    return Optional.ofNullable(isClosed || channel.isAborted() ? null : member);
   }
 
   Optional<List<Member>> getMembers(String group) {
@@ -70,14 +72,14 @@ final class Reconnector {
 
   /** Returns null without one. */
   Cursor getLastCursor() {
-    if (isClosed) {
+    if (hasFinalCursor) {
       return finalCursor;
     }
     return events.isEmpty() ? getStreamCursor() : events.getEarlierCursor();
   }
 
   OptionalLong getFencingToken(String name) {
-    boolean isOpen = member != null && !isClosed && channel.session.endError == null;
+    boolean isOpen = getMember().isPresent() && channel.session.endError == null;
     OptionalLong token = isOpen ? elections.getToken(name) : OptionalLong.empty();
     return token.isEmpty() || channel.hasHangup() ? OptionalLong.empty() : token;
   }
@@ -142,9 +144,11 @@ final class Reconnector {
       return;
     }
     finalCursor = getLastCursor();
+    hasFinalCursor = true;
     isClosed = true;
     monitor.signalChange();
     try {
+      channel.requireIntactState();
       if (resumption != null) {
         resumption.beginClose();
       } else if (channel.isEndReported) {
@@ -161,6 +165,14 @@ final class Reconnector {
     if (isClosed) {
       throw new ClosedException(null);
     }
+    channel.requireIntactState();
+  }
+
+  /** {@code cursor} is the application's, from before the interrupted change. */
+  private Error abortClient(Error error, Cursor cursor) {
+    finalCursor = cursor;
+    hasFinalCursor = true;
+    return channel.abortClient(error);
   }
 
   private void queueEvent(ReconnectingEvent event) {
@@ -241,6 +253,7 @@ final class Reconnector {
     // An OutOfMemoryError must precede the removal of the event from the session.
     events.reserveEntry();
     Cursor earlierCursor = getStreamCursor();
+    Cursor lastCursor = getLastCursor();
     long reportedDenialCount = session.reportedDenialCount;
     try {
       Event event = takeChannelEvent(unreceived -> {});
@@ -248,7 +261,7 @@ final class Reconnector {
         return false;
       } else if (event == null) {
         recordLoss(session.endError);
-      } else if (!consumeEvent(event)) {
+      } else if (!consumeEvent(event, lastCursor)) {
         events.addEvent(event, earlierCursor);
         monitor.signalChange();
       }
@@ -285,9 +298,10 @@ final class Reconnector {
         }
         continue;
       }
+      Cursor lastCursor = getLastCursor();
       Event event = takeChannelEvent(this::updateMembers);
       if (event != null) {
-        if (!consumeEvent(event)) {
+        if (!consumeEvent(event, lastCursor)) {
           return event;
         }
       } else if (channel.session.endError != null) {
@@ -317,9 +331,17 @@ final class Reconnector {
 
   /**
    * Updates the memberships and the elections, and returns whether {@code event} is not for the
-   * application.
+   * application. {@code lastCursor} precedes it.
    */
-  private boolean consumeEvent(Event event) {
+  private boolean consumeEvent(Event event, Cursor lastCursor) {
+    try {
+      return applyEvent(event);
+    } catch (Error error) {
+      throw abortClient(error, lastCursor);
+    }
+  }
+
+  private boolean applyEvent(Event event) {
     long ownId = member.connectionId();
     if (event instanceof Event.Message message) {
       return resumption != null && resumption.isIgnored(message)
@@ -350,17 +372,22 @@ final class Reconnector {
   /** The channel must have no more events. */
   private void recordLoss(OrdercastException cause) {
     Session session = channel.session;
+    Cursor lastCursor = getLastCursor();
     elections.withdrawCandidacies();
     scheduleAttempt();
     member = null;
-    if (resumption != null) {
-      resumption.handleEnd(session, options.receivesOwnMessages);
+    try {
+      if (resumption != null) {
+        resumption.handleEnd(session, options.receivesOwnMessages);
+      }
+      if (cause instanceof DisconnectedException notice
+          && notice.getReason() == DisconnectedException.Reason.SLOW_READER) {
+        memberships.handleOverflow();
+      }
+      queueEvent(new ReconnectingEvent.ConnectionLost(cause, sends.handleEnd(session)));
+    } catch (Error error) {
+      throw abortClient(error, lastCursor);
     }
-    if (cause instanceof DisconnectedException notice
-        && notice.getReason() == DisconnectedException.Reason.SLOW_READER) {
-      memberships.handleOverflow();
-    }
-    queueEvent(new ReconnectingEvent.ConnectionLost(cause, sends.handleEnd(session)));
     channel.advanceRequests();
   }
 
@@ -401,14 +428,19 @@ final class Reconnector {
   }
 
   private void openConnection() {
+    Cursor lastCursor = getLastCursor();
     member = channel.session.member;
     retryDelayMs = MIN_RETRY_DELAY_MS;
     reportedFailure = null;
-    memberships.startRejoin();
-    if (resumption != null) {
-      resumption.openConnection(channel.session);
+    try {
+      memberships.startRejoin();
+      if (resumption != null) {
+        resumption.openConnection(channel.session);
+      }
+      queueEvent(new ReconnectingEvent.Connected(member));
+    } catch (Error error) {
+      throw abortClient(error, lastCursor);
     }
-    queueEvent(new ReconnectingEvent.Connected(member));
     channel.openConnection(resumption != null ? resumption : memberships);
   }
 

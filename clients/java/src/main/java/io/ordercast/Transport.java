@@ -307,6 +307,11 @@ final class Transport {
     } catch (IOException error) {
       // The remaining events and the notice are still readable.
       isWriteClosed = true;
+    } catch (OutOfMemoryError error) {
+      // The written part must be recorded, and the next write retries the rest.
+      if (offset == start) {
+        throw error;
+      }
     }
     if (offset == frame.length) {
       partialFrame = null;
