@@ -1,4 +1,4 @@
-# 317: a raw `fork` hid an exit (fixed from Linux 6.5, or within one PID namespace), and a ring member's failure can end every term (open)
+# 317: a raw `fork` hid an exit (fixed from Linux 6.5, or within one PID namespace), a ring member's failure ended every term, and a lower `max_lease_ms` let terms overlap
 
 **Found by** a review of the journal and the measurements of 1f108d6 (a model).
 
@@ -41,9 +41,31 @@ More frequent renewals would raise the margin to at most 270 ms. In an attempt w
 A longer default lease would turn this outage into the two leaders of [bug 308](bug-308-two-leaders.md) beside a candidate of 1f108d6, which the daemons cannot prevent.
 What remains is a faster recovery of the ring, or a longer `lease` on all candidates, which the documentation recommends.
 
-**Test.** `test_default_lease_outlasts_a_member_failure_under_load` is expected to fail.
+**Fix.** Since [`max_lease_ms`](longest-lease.md), unequal leases are safe in every generation. The default was first kept, because a longer one slows each failover. It is now 0.9 s in every library.
+Its margin of 660 ms covers the longest measured wait at one member's failure, 631 ms on 400 hosts. The margin of 0.6 s would not.
 
-**Since [`max_lease_ms`](longest-lease.md)**, unequal leases are safe in every generation, so an application can raise its lease one candidate at a time.
-The default stays at 0.3 s. The 0.6 s that outlasts this stall would double each failover, and the lost terms are an outage of one lease and no wrong answer.
+A file with a `max_lease_ms` of 300 to 899 allowed the old default, and must allow the new one.
 
-**Open.** A majority that reboots with a lower `max_lease_ms` elects a leader during a longer term. `tests/open_bugs/bug_317_lower_max_lease_overlaps_terms.py` is the expected failure.
+| Option | Result |
+| --- | --- |
+| The library lowers its lease at a denial | Rejected after reading the five libraries. Each also counts a denial for `flush`, `close` and the outcome of a resumption, and a term must end before its lease shrinks |
+| WELCOME states the limit | Rejected on paper. A reload could still get a connected candidate denied |
+| **The daemon allows exactly the default, and each founding waits for at least that** | The libraries change only a constant |
+
+**Cost.** A failover takes 0.9 s instead of 0.3 s, unless the leader exits or leaves. A daemon of 0.3.0 with a lower limit denies the new default, so the daemons are upgraded first.
+If all founders are of 0.3.0, their wait omits that minimum. Their wait for a quorum is longer than the default term, unless a cut-off ring still renews it.
+
+**Tests.** `test_default_lease_outlasts_a_member_failure_under_load` was the expected failure, and now also has that stall. `test_default_lease_is_allowed_above_the_limit` runs with each library.
+
+## A lower `max_lease_ms`
+
+**Symptom.** A majority restarted or rebooted with a lower `max_lease_ms`, and elected a leader during a longer term.
+
+**Cause.** A founding waited only for the present values.
+
+**Fix.** A daemon keeps the highest value that it has allowed, until it has been active for that long with a lower one (`event_loop/election_file.rs`). The value outlasts a reboot like that of [bug 110](bug-110-restart-with-lower-timeout.md), which has the alternatives and what remains.
+The daemon states it at each admission, and its own value once the generation has a quorum. So no format changes, and a founder of 0.3.0 waits too.
+
+**Cost.** A cold start soon after a decrease has no leader for the old value. A daemon whose two values differ submits one more record after its admission.
+
+**Test.** `test_founding_with_a_lower_limit_waits_for_the_earlier_one` replaces the script of the expected failure. Both of its cases fail without the fix.

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// DefaultLease outlasts a reformation of an idle ring at the default suspicion_timeout, and fails over within 0.5 s.
-const DefaultLease = 300 * time.Millisecond
+// DefaultLease outlasts a ring member's failure under load at the default suspicion_timeout.
+// Any max_lease_ms allows it.
+const DefaultLease = 900 * time.Millisecond
 
 // Send is like [Connection.Send]. It returns the send's id, which counts from 0 across all connections.
 //

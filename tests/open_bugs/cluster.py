@@ -28,14 +28,6 @@ def connect_client(index, **options):
     return Client(get_socket_path(index), **options)
 
 
-def elect_candidate(index, lease_s):
-    """Returns a connection that leads the election `dispatch`."""
-    connection = ordercast.ReconnectingConnection(get_socket_path(index))
-    connection.join_election("dispatch", lease=lease_s)
-    next(event for event in connection if isinstance(event, ordercast.Elected))
-    return connection
-
-
 def read_status(index):
     """Returns an empty dictionary if the daemon does not answer."""
     try:

@@ -17,8 +17,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
-// A lease that outlasts a reformation of an idle ring at the default suspicion_timeout, and fails over within 0.5 s.
-#define ORDERCAST_DEFAULT_LEASE_MS 300
+// A lease that outlasts a ring member's failure under load at the default suspicion_timeout. Any max_lease_ms allows it.
+#define ORDERCAST_DEFAULT_LEASE_MS 900
 
 // The largest payload of one message.
 #define ORDERCAST_MAX_PAYLOAD_BYTES 1048576

@@ -167,10 +167,11 @@ def test_leader_has_no_token_after_a_pause_that_its_clock_omits():
     assert None in [leader.get_token(now - omitted_time), successor.get_token(now)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317: the default lease has a margin of 220 ms")
-def test_default_lease_outlasts_a_member_failure_under_load():
+@pytest.mark.parametrize("stall_duration", [0.26, 0.631])
+def test_default_lease_outlasts_a_member_failure_under_load(stall_duration):
+    """The longer stall is that of a ring member's crash on 400 hosts."""
     election = start_term(DEFAULT_LEASE, join_time=0)
-    renewal_time, stall_duration = election.get_deadline(), 0.26
+    renewal_time = election.get_deadline()
     exchange_message(election, renewal_time, stall_duration)
     assert election.get_token(renewal_time + stall_duration) is not None
 

@@ -19,10 +19,10 @@ import {
 } from "./subscriptions.js";
 import type { WaitOptions } from "./waits.js";
 
-export const DEFAULT_LEASE_MS = 300;
+export const DEFAULT_LEASE_MS = 900;
 
 export interface ElectionOptions extends WaitOptions {
-  /** An integer from 50 to the cluster's `max_lease_ms`, by default 300. */
+  /** An integer from 50 to the cluster's `max_lease_ms`, or the default of 900. */
   leaseMs?: number | undefined;
 }
 

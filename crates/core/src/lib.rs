@@ -45,6 +45,7 @@ pub use format::datagram::{DATAGRAM_KINDS, DatagramLimit, describe_datagram, get
 pub use format::descriptor::PayloadId;
 pub use format::dynamic_settings::DynamicSettings;
 pub use format::group_table::GroupCursor;
+pub use format::lease_duration::get_default_lease_limit;
 pub use format::membership_cost::MAX_MEMBERSHIP_COST_BYTES;
 pub use format::metrics;
 pub use format::output::{ClientKey, CopyBacklog, InputDeferral, Output, ReceiveSpace, ResumptionFailure};

@@ -11,8 +11,8 @@ use crate::connection::{lock_client, ordercast_connection};
 use crate::error::{ordercast_status, run_call};
 use crate::requests::run_named_request;
 
-/// A lease that outlasts a reformation of an idle ring at the default suspicion_timeout, and fails over within 0.5 s.
-pub const ORDERCAST_DEFAULT_LEASE_MS: u32 = 300;
+/// A lease that outlasts a ring member's failure under load at the default suspicion_timeout. Any max_lease_ms allows it.
+pub const ORDERCAST_DEFAULT_LEASE_MS: u32 = 900;
 
 const _: () = assert!(ORDERCAST_DEFAULT_LEASE_MS as u128 == DEFAULT_LEASE.as_millis());
 

@@ -8,6 +8,8 @@ use crate::request::{Content, Service};
 /// An election's group is its name followed by this suffix.
 pub const GROUP_SUFFIX: &str = "#election";
 pub const MIN_LEASE: Duration = Duration::from_millis(50);
+/// A lease that outlasts a ring member's failure under load at the default `suspicion_timeout`. Any `max_lease_ms` allows it.
+pub const DEFAULT_LEASE: Duration = Duration::from_millis(900);
 pub const MAX_LEASE: Duration = Duration::from_secs(3600);
 /// A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 pub const RESERVED_TOKEN_COUNT: u64 = 64;

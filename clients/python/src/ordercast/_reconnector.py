@@ -45,7 +45,7 @@ from ._resumption import Resumption
 from ._send_log import SendLog
 
 _Target = TypeVar("_Target", bound=Target)
-DEFAULT_LEASE: Final = 0.3
+DEFAULT_LEASE: Final = 0.9
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.01, 0.5
 # A receive that finds only the events of elections checks its timeout, and lets other calls run, this often.
 _MAX_STEP_DURATION: Final = 0.01

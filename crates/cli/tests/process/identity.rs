@@ -138,14 +138,27 @@ fn second_daemon_with_the_same_name_does_not_take_over_during_a_pause() {
     assert_eq!(load.stop_and_check(), 3);
 }
 
-/// The reload raises the lease to 13 times 20 s.
 #[test]
 fn daemon_that_restarts_with_a_lower_timeout_waits_for_the_lease_of_its_previous_process() {
+    check_restart_with_lower_timeout(false);
+}
+
+/// Bug 110.
+#[test]
+fn daemon_that_reboots_with_a_lower_timeout_waits_for_the_lease_of_its_previous_process() {
+    check_restart_with_lower_timeout(true);
+}
+
+/// The reload raises the lease to 13 times 20 s.
+fn check_restart_with_lower_timeout(is_reboot: bool) {
     let mut cluster = TestCluster::start(1, &["removal_timeout_ms=600000"]);
     cluster.edit_config(0, |config| config.suspicion_timeout_ms = 20_000);
     cluster.run_command(0, &["reload"], b"");
     cluster.send_signal(0, Signal::SIGKILL).unwrap();
     cluster.wait_for_exit(0, TIMEOUT).unwrap();
+    if is_reboot {
+        std::fs::remove_file(format!("{}.lease", cluster.get_socket_path(0).display())).unwrap();
+    }
     cluster.edit_config(0, |config| config.suspicion_timeout_ms = 100);
     cluster.restart_daemon(0).unwrap();
     wait_until("the warning in the log", || cluster.read_log(0).contains("wait_ms=260000"));

@@ -11,8 +11,9 @@ use crate::send_log::SendLog;
 use crate::waiter::{FlushTarget, Waiter};
 use crate::{Connection, Error, Prefix, ReconnectingConnection, Refusal, Result, Service, Start, Target, example};
 
-/// A lease that outlasts a reformation of an idle ring at the default `suspicion_timeout`, and fails over within 0.5 s.
-pub const DEFAULT_LEASE: Duration = Duration::from_millis(300);
+/// A lease of 0.9 s, which outlasts a ring member's failure under load at the default `suspicion_timeout`.
+/// Any `max_lease_ms` allows it.
+pub const DEFAULT_LEASE: Duration = ordercast_wire::lease::DEFAULT_LEASE;
 
 impl ReconnectingConnection {
     /// Like [`Connection::send`]. Returns the send's id, which counts from 0 across all connections.

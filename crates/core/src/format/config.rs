@@ -65,6 +65,9 @@ pub struct Tuning {
     pub replica_count: Option<usize>,
     /// The longest lease of an election that this daemon allows. The cluster allows what a majority of the hosts does.
     pub max_lease: Duration,
+    /// A lease that may be in use although it exceeds `max_lease`, as after a decrease. The daemon states it at each
+    /// admission, so that a new generation waits for it, and states `max_lease` once that has a quorum.
+    pub earlier_max_lease: Duration,
     /// Whether this daemon stays a leaf, unless it founds a generation and no other can replace it.
     pub is_leaf_only: bool,
     /// Whether this daemon may be a follower although `hosts` does not list it.
@@ -126,6 +129,7 @@ impl Default for Tuning {
             max_group_table_bytes: DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,
             max_lease: Duration::from_secs(5),
+            earlier_max_lease: Duration::ZERO,
             is_leaf_only: false,
             is_replica_eligible: false,
             has_access_rules: false,

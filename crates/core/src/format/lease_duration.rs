@@ -18,6 +18,11 @@ pub(crate) fn get_max_lease_duration(settings: &Settings) -> Duration {
     compute_lease_duration(settings, settings.suspicion_timeout, MAX_DAEMON_COUNT)
 }
 
+/// Returns [`Config::get_lease_limit`] for the default settings.
+pub fn get_default_lease_limit() -> Duration {
+    get_max_lease_duration(&Settings::default())
+}
+
 /// `cluster_host_count` is the length of the generation's list, which can differ from those in `config`.
 pub(crate) fn compute_lease_limit(config: &Config, proposal: SettingsProposal, cluster_host_count: usize) -> Duration {
     // With the default `ring_size`, no change of a list then changes the limit.

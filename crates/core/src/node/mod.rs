@@ -378,7 +378,13 @@ impl Node {
         self.lifecycle.clients.highest_token = token;
     }
 
-    /// Returns the longest lease that the cluster allows. The caller submits no claim or renewal with a longer one.
+    /// See [`Tuning::earlier_max_lease`](crate::Tuning::earlier_max_lease).
+    pub fn set_earlier_max_lease(&mut self, lease: Duration) {
+        self.config.tuning.earlier_max_lease = lease;
+    }
+
+    /// Returns the longest lease that the cluster allows. The caller submits no claim or renewal with a longer one, unless
+    /// every daemon's `earlier_max_lease` covers that.
     ///
     /// There is no limit before the first quorum of a generation: every connection then waits for its tail and its notice,
     /// which discards its requests.

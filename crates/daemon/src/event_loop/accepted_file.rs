@@ -18,12 +18,16 @@ pub(super) struct AcceptedFile {
     pub settings: ProtectedSettings,
 }
 
+pub(super) fn get_state_directory() -> Option<PathBuf> {
+    std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from)
+}
+
 /// Returns the socket's path with `suffix`, or that file name in the directory of [`DIRECTORY_VARIABLE`].
 pub(super) fn build_state_path(config: &Config, suffix: &str) -> PathBuf {
     let mut path = config.socket_path.clone();
     path.as_mut_os_string().push(suffix);
-    match std::env::var_os(DIRECTORY_VARIABLE) {
-        Some(directory) => Path::new(&directory).join(path.file_name().unwrap_or_default()),
+    match get_state_directory() {
+        Some(directory) => directory.join(path.file_name().unwrap_or_default()),
         None => path,
     }
 }

@@ -49,8 +49,8 @@ fn list_file_names(keys: &[ClusterKey], daemon_name: &str) -> Vec<String> {
     keys.iter().map(|key| format!("{FILE_NAME_PREFIX}{}", key.compute_name_digest(daemon_name))).collect()
 }
 
-/// Any user can create a file in `/dev/shm`.
-fn is_own_file(path: &Path) -> bool {
+/// Any user can create a file in `/dev/shm` and `/var/tmp`.
+pub(super) fn is_own_file(path: &Path) -> bool {
     path.symlink_metadata()
         .is_ok_and(|metadata| metadata.is_file() && metadata.uid() == nix::unistd::geteuid().as_raw())
 }

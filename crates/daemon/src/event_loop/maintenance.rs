@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::Time;
+use ordercast_core::status::State;
 
 use super::cpu_sampler::CpuSampler;
 use super::{CHECK_AGE_DIVISOR, EventLoop};
@@ -32,10 +33,15 @@ impl EventLoop {
         self.history.update_snapshots(now - self.started_at, self.clients.get_sent_count());
         self.clients.log_disconnects();
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
+        let (is_active, removal_timeout) =
+            (self.node.get_state() == State::Active, self.node.get_settings().removal_timeout);
+        self.election_file.expire_lease(is_active, MAINTENANCE_INTERVAL, removal_timeout);
+        self.node.set_earlier_max_lease(self.election_file.file.get_limit());
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         // After a fault, another daemon may own the socket's path and the files next to it.
         if listener_fault.is_none() {
-            self.lease_file.restore_file();
+            self.lease_file.file.restore_file();
+            self.election_file.file.restore_file();
             self.generation_file.restore_file();
             self.token_file.restore_file();
         }

@@ -9,9 +9,11 @@ mod control;
 mod cpu_sampler;
 mod crash_marker;
 mod diagnosis;
+mod election_file;
 mod generation_file;
 mod group_listing;
 mod lease_file;
+mod limit_file;
 mod maintenance;
 mod operations;
 mod output;
@@ -38,6 +40,7 @@ use rustix::io::Errno;
 use self::accepted_file::AcceptedFile;
 use self::control::CallQueue;
 use self::crash_marker::CrashMarker;
+use self::election_file::ElectionFile;
 use self::generation_file::GenerationFile;
 use self::group_listing::GroupListings;
 use self::lease_file::LeaseFile;
@@ -85,6 +88,7 @@ pub struct EventLoop {
     accepted_file: AcceptedFile,
     crash_marker: CrashMarker,
     lease_file: LeaseFile,
+    election_file: ElectionFile,
     generation_file: GenerationFile,
     _process_file: Option<ProcessFile>,
     token_file: TokenFile,
@@ -149,7 +153,12 @@ impl EventLoop {
         );
         config.log_warnings();
         let now = read_clock();
-        let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
+        let copy_directory = limit_file::select_copy_directory();
+        let lease_file = LeaseFile::open(&config.socket_path, &copy_directory, node_config.get_lease_limit(), now);
+        let election_file = ElectionFile::open(&config.socket_path, &copy_directory, node_config.tuning.max_lease, now);
+        node_config.tuning.earlier_max_lease = election_file.file.get_limit();
+        // The writes can have waited for a disk.
+        let now = read_clock();
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
         let (generation_file, generation_record) = GenerationFile::open(config)?;
         node_config.tuning.inherited_presence = generation_record;
@@ -173,6 +182,7 @@ impl EventLoop {
             accepted_file,
             crash_marker: CrashMarker::create_file(config),
             lease_file,
+            election_file,
             generation_file,
             _process_file: process_file,
             token_file,

@@ -224,6 +224,8 @@ impl EventLoop {
         self.node.set_settings(&config.node)?;
         self.accepted_file.store_settings(protected_settings);
         self.lease_file.store_limit(self.node.get_lease_limit(), read_clock());
+        self.election_file.set_max_lease(config.node.tuning.max_lease);
+        self.node.set_earlier_max_lease(self.election_file.file.get_limit());
         self.config.node.settings.set_dynamic_settings(config.node.settings.get_dynamic_settings());
         self.node_deadline = Time(0);
         set_log_level(config.file.log_level);

@@ -340,7 +340,7 @@ fn majority_that_restarts_with_a_lower_timeout_waits_for_the_inherited_lease() {
     restart_leaves_with_lower_timeout(Config::get_lease_limit);
 }
 
-/// Bug 110: a reboot deletes the lease files.
+/// Bug 110: a reboot deletes the lease files of a host without a persistent directory for their copies.
 #[test]
 #[should_panic(expected = "P10.1")]
 fn majority_that_reboots_with_a_lower_timeout_waits_for_the_longer_lease() {

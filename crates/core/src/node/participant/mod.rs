@@ -107,7 +107,7 @@ impl Participant {
             has_access_rules: config.tuning.has_access_rules,
             offer_position,
             highest_token: clients.highest_token,
-            max_lease: config.tuning.max_lease,
+            max_lease: config.tuning.max_lease.max(config.tuning.earlier_max_lease),
             tail_vote: Box::new(clients.tail.get_vote().clone()),
             presence_position: u64::MAX,
             proposal: join_request.proposal,

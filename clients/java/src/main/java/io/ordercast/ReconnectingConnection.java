@@ -18,8 +18,8 @@ import java.util.OptionalLong;
  * {@code receive} renews leases.
  */
 public final class ReconnectingConnection implements AutoCloseable {
-  /** The lease of {@link #joinElection(String)}. */
-  public static final Duration DEFAULT_LEASE = Duration.ofMillis(300);
+  /** The lease of {@link #joinElection(String)}. Any {@code max_lease_ms} allows it. */
+  public static final Duration DEFAULT_LEASE = Duration.ofMillis(900);
 
   private final Monitor monitor = new Monitor();
   private final Reconnector reconnector;

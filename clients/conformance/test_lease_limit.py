@@ -1,0 +1,51 @@
+"""Leases above the present `max_lease_ms`: the default one, and those from before a decrease. See bug 317."""
+
+from pathlib import Path
+
+import ordercast
+import pytest
+
+from support import Candidate, wait_until
+
+LONG_LEASE, SHORT_LEASE = 6, 0.2
+
+
+def elect_candidate(connection, lease):
+    connection.join_election("dispatch", lease=lease)
+    while type(connection.receive(60)) is not ordercast.Elected:
+        pass
+
+
+@pytest.mark.requires("elections")
+def test_default_lease_is_allowed_above_the_limit(start_cluster, connect_client):
+    (socket_path,) = start_cluster(max_lease=0.3).socket_paths
+    assert wait_until(Candidate(connect_client(socket_path, command="open"), ordercast.DEFAULT_LEASE).get_token)
+
+
+def check_successor_waits(cluster, lease, restart_majority):
+    """The leader's daemon is paused, so only its lease ends the term."""
+    with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as leader:
+        elect_candidate(leader, lease)
+        with cluster.pause_daemons(0):
+            restart_majority()
+            with ordercast.ReconnectingConnection(cluster.socket_paths[1]) as successor:
+                elect_candidate(successor, SHORT_LEASE)
+                assert leader.get_fencing_token("dispatch") is None
+
+
+@pytest.mark.parametrize("is_reboot", [False, True], ids=["restart", "reboot"])
+def test_founding_with_a_lower_limit_waits_for_the_earlier_one(start_cluster, is_reboot):
+    cluster = start_cluster(3, max_lease=LONG_LEASE)
+
+    def restart_majority():
+        for index in (1, 2):
+            cluster.replace_settings(index, f"max_lease_ms = {1000 * LONG_LEASE}", "max_lease_ms = 200")
+            cluster.kill_daemon(index)
+            if is_reboot:
+                socket_path = Path(cluster.socket_paths[index])
+                for path in socket_path.parent.glob(f"{socket_path.name}.*"):
+                    path.unlink()
+        for index in (1, 2):
+            cluster.restart_daemon(index)
+
+    check_successor_waits(cluster, LONG_LEASE, restart_majority)
