@@ -1,4 +1,4 @@
-# 4600: changes behind a safe message fill the groups' windows (open)
+# 4600: changes behind a safe message fill the groups' windows
 
 **Found by** an independent test of the fix of [4521](bug-4521-joins-behind-a-safe-message.md) (a model), with real daemons. 0.3.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The sequencer holds those changes until the release, and they stay charged to the windows for agreed requests.
 
-**Untried fix.** Charge them to the windows for safe messages while their connection has an unordered one.
+**Fix.** Every request behind an unordered safe message of its connection is charged to the windows for safe messages. That includes agreed messages to dense groups, which had the same mistake.
 
-**Test.** `changes_behind_a_safe_message_delay_no_other_member_of_their_group` is an expected failure.
+**Test.** `changes_behind_a_safe_message_delay_no_other_member_of_their_group` fails without the fix.

@@ -79,7 +79,6 @@ fn joins_behind_a_safe_message_delay_no_other_client() {
 
 /// Bug 4600.
 #[test]
-#[should_panic(expected = "the join has waited for the release")]
 fn changes_behind_a_safe_message_delay_no_other_member_of_their_group() {
     assert_join_overtakes_held_joins(|_| "other".into());
 }

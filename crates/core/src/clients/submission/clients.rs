@@ -177,6 +177,9 @@ impl Connection {
             header.limited_count = header.change_count;
         }
         self.safe_message_count += u32::from(header.is_safe);
+        if self.safe_message_count > 0 {
+            header.charge = header.charge.map(Charge::select_safe_window);
+        }
         if self.held.is_empty() && self.admit_request(windows, connection_id, header) {
             self.submit_record(origin, header, parts);
         } else {

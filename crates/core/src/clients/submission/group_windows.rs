@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, Hash};
 use std::num::NonZeroU32;
 
 use hashbrown::HashMap;
-use ordercast_wire::request::{Content, Request, Service};
+use ordercast_wire::request::{Content, Request};
 
 use crate::Time;
 use crate::format::timeouts::Timeouts;
@@ -36,9 +36,16 @@ const RETAINED_WINDOW_COUNT: usize = 64;
 /// A request's part of a window.
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
-    /// A hash. A collision only makes two groups share a window.
+    /// A hash, whose lowest bit is set for the safe window. A collision only makes two groups share a window.
     window_key: u64,
     delivery_count: NonZeroU32,
+}
+
+impl Charge {
+    /// Safe messages and the requests behind them have their own windows, because they also wait for a paused daemon.
+    pub fn select_safe_window(self) -> Self {
+        Self { window_key: self.window_key | 1, ..self }
+    }
 }
 
 /// Whenever a connection waits, the window is full.
@@ -68,7 +75,7 @@ impl GroupWindows {
         large_groups: Option<&LargeGroups>,
     ) -> Option<Charge> {
         match request {
-            Request::Send(Content { service, groups, payload, .. }) => {
+            Request::Send(Content { groups, payload, .. }) => {
                 let has_many_groups = groups.clone().nth(MANY_GROUPS_COUNT - 1).is_some();
                 let large_groups = large_groups.filter(|groups| has_many_groups || groups.has_dense_groups())?;
                 let sizes = groups.map(|group| (large_groups.get_size(group.as_bytes()).local_count, group));
@@ -83,14 +90,14 @@ impl GroupWindows {
                     (delivery_count as u32).min(WINDOW_DELIVERY_COUNT / 2)
                 };
                 match densest_count {
-                    0 => self.create_charge(connection_id, service, delivery_count),
-                    _ => self.create_charge(densest_group, service, delivery_count),
+                    0 => self.create_charge(connection_id, delivery_count),
+                    _ => self.create_charge(densest_group, delivery_count),
                 }
             }
             Request::Join(group) | Request::Leave(group) if change_count < GROUP_CHANGE_COUNT => {
-                self.create_charge(group, Service::Agreed, WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT)
+                self.create_charge(group, WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT)
             }
-            _ => self.create_charge("", Service::Agreed, WINDOW_DELIVERY_COUNT / SERIES_CHANGE_COUNT),
+            _ => self.create_charge("", WINDOW_DELIVERY_COUNT / SERIES_CHANGE_COUNT),
         }
     }
 
@@ -98,13 +105,12 @@ impl GroupWindows {
     pub fn compute_subscription_charge(&self, target_count: usize) -> Option<Charge> {
         let delivery_count = (target_count as u32 * (WINDOW_DELIVERY_COUNT / SERIES_CHANGE_COUNT))
             .clamp(WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT, WINDOW_DELIVERY_COUNT / 2);
-        self.create_charge("", Service::Agreed, delivery_count).filter(|_| target_count > 0)
+        self.create_charge("", delivery_count).filter(|_| target_count > 0)
     }
 
-    /// Safe messages have their own window, because they also wait for a daemon that has paused.
-    fn create_charge(&self, owner: impl Hash, service: Service, delivery_count: u32) -> Option<Charge> {
+    fn create_charge(&self, owner: impl Hash, delivery_count: u32) -> Option<Charge> {
         let delivery_count = NonZeroU32::new(delivery_count)?;
-        Some(Charge { window_key: self.windows.hasher().hash_one((owner, service as u8)), delivery_count })
+        Some(Charge { window_key: self.windows.hasher().hash_one(owner) & !1, delivery_count })
     }
 
     /// Returns whether the request can be submitted. If not, [`Self::take_waiting_id`] later returns `connection_id`.
