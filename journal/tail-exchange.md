@@ -21,7 +21,7 @@ The lost generation's version decides whether daemons ask each other, and every 
 If that is 8 after a generation at 9, a cut can look outdated although it is not. The survivors that have exchanged their logs then all replace it alike.
 
 No configuration has the addresses of non-voters, and with the chart's 5 voters a loss of the ring can take every host. An item with all addresses to every daemon would be quadratic.
-So each non-voter gets up to 14 at its admission, or at the raise to version 9. Any daemon that is asked also names the last eight that have asked.
+So each non-voter gets up to 14 at its admission, and again when [its neighbor is removed](bug-4740-stale-tail-peers.md), or the hosts or the version change. Any daemon that is asked also names the last eight that have asked.
 
 ## What went wrong
 

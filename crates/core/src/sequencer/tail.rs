@@ -15,13 +15,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
-use crate::base::daemon_set::Slot;
+use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::host_list::HostList;
 use crate::format::item::ClusterItem;
 use crate::format::tail::{SafePrefix, StreamEnd, TAIL_EXCHANGE_VERSION, TailCut, TailVote};
 
-/// A non-voter learns of those at these distances in the cyclic order of the slots, in both directions. Of two adjacent
-/// ones, the later admitted therefore knows the other, and the longer distances keep the paths between all of them short.
+/// A non-voter learns of those at these distances in the cyclic order of the slots, in both directions. Invariant: of two
+/// adjacent ones, at least one knows the other. The longer distances keep the paths between all of them short.
 const PEER_DISTANCES: [usize; 7] = [1, 2, 4, 16, 64, 256, 1024];
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -86,16 +86,30 @@ impl Sequencer {
 
     /// Emits to the daemon in `slot` if that is a non-voter, or else to each one.
     pub(super) fn send_tail_peers(&mut self, slot: Option<Slot>) {
-        if self.get_settings().protocol_version < TAIL_EXCHANGE_VERSION
-            || slot.is_some_and(|slot| self.get_daemon(slot).is_configured)
-        {
+        if slot.is_none_or(|slot| !self.get_daemon(slot).is_configured) {
+            self.emit_tail_peers(|recipient| slot.is_none_or(|slot| slot == recipient));
+        }
+    }
+
+    /// Emits to the non-voters that the removal of `removed_slots` makes adjacent. Call it before those slots are freed.
+    pub(super) fn connect_tail_peers(&mut self, removed_slots: &DaemonSet) {
+        let slots = Vec::from_iter(self.iterate_daemons().filter(|(_, each)| !each.is_configured).map(|each| each.0));
+        let removed_indexes = (0..slots.len()).filter(|&index| removed_slots.contains(slots[index]));
+        let neighbor_indexes = removed_indexes.flat_map(|index| [index + 1, index + slots.len() - 1]);
+        let neighbors: DaemonSet = neighbor_indexes.map(|index| slots[index % slots.len()]).collect();
+        self.emit_tail_peers(|recipient| neighbors.contains(recipient));
+    }
+
+    fn emit_tail_peers(&mut self, is_recipient: impl Fn(Slot) -> bool) {
+        if self.get_settings().protocol_version < TAIL_EXCHANGE_VERSION {
             return;
         }
-        let non_voters = self.iterate_daemons().filter(|(_, daemon)| !daemon.is_configured);
+        let non_voters =
+            self.iterate_daemons().filter(|&(slot, daemon)| !daemon.is_configured && self.all_daemons.contains(slot));
         let non_voters = Vec::from_iter(non_voters.map(|(slot, daemon)| (slot, daemon.identity.address)));
         let count = non_voters.len();
         for (index, &(recipient, _)) in non_voters.iter().enumerate() {
-            if count > 1 && slot.is_none_or(|slot| slot == recipient) {
+            if count > 1 && is_recipient(recipient) {
                 let distances = PEER_DISTANCES.into_iter().take_while(|&distance| 2 * distance <= count);
                 let indexes = distances.flat_map(|distance| [index + distance, index + count - distance]);
                 let addresses = indexes.map(|index| non_voters[index % count].1).collect();

@@ -359,6 +359,7 @@ impl Sequencer {
         }
         if cause.is_removal() {
             self.remove_daemon_members(&slots, cause);
+            self.connect_tail_peers(&slots);
             slots.iterate_slots().for_each(|slot| self.free_slot(slot));
         } else {
             self.change_member_states(&slots, is_suspension);

@@ -152,6 +152,7 @@ impl Sequencer {
         self.emit_cluster_item(ClusterItem::Hosts(hosts.clone()), None);
         self.continuity.request_report(self.position);
         self.hosts = hosts;
+        self.send_tail_peers(None);
     }
 
     fn count_non_voting_members(&self) -> NonVotingMembers {

@@ -166,6 +166,22 @@ fn non_voters_find_each_other_without_a_running_host() {
     assert_eq!(start_without_hosts().finish_run(), (vec![1; 60], 58));
 }
 
+/// Bug 4740. Of 60 non-voters, only two remain, which did not know each other at their admissions.
+#[test]
+fn non_voters_find_each_other_after_a_scale_down() {
+    let mut setup =
+        Setup::with_parameters(|parameters| (parameters.host_count, parameters.configured_host_count) = (63, 3));
+    for values in [&mut setup.leaves, &mut setup.clients] {
+        values.swap(1, 27);
+    }
+    setup.simulation.cluster.inject_fault(Fault::Stop(setup.leaves.split_off(2)));
+    setup.clients.truncate(2);
+    setup.simulation.run_for(3 * SECOND);
+    setup.send_message_without_release(0..1);
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![1; 2], 1));
+}
+
 /// Few non-voters survive, so they know no running peer. The host that restarts knows nothing, and is no majority.
 #[test]
 fn non_voters_find_each_other_through_a_restarted_host() {
