@@ -19,3 +19,9 @@ The stopping daemons can exit up to `removal_timeout` later, but the time withou
 **Open.** A stopping leaf does not know whether the quorum will end, and a `leaf_only` daemon takes no copy before it is a replica. Both still have only 2.5 s. `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts` is the expected failure. Seed 369 of the campaign also still loses history, and was not traced.
 
 **Test.** `handover_of_the_history_leaves_a_majority_time_to_restart`.
+
+## A changed bit in the index
+
+**Cause.** A source skips a message whose name hash does not match the filter, and still adds its link. A changed bit in that hash therefore hid the message from a complete round.
+
+**Fix.** The unused byte of each row is the XOR of its other bytes, and a scan refuses a row that differs. The reader then uses the other holders, or reports the gap. `read_of_a_row_with_a_changed_bit_is_refused` fails without it.

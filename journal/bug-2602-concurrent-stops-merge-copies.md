@@ -10,4 +10,11 @@
 
 **Test.** `concurrent_stops_leave_commit_copies_on_distinct_daemons` runs at versions 8 and 9, and fails without the fix.
 
-**Open.** The choice of a target ignores failure domains. `tests/open_bugs/bug_2602_stop_copies_history_into_one_domain.py` is the expected failure.
+**Second fix.** The choice of a target ignored failure domains, so a few restarts could gather every copy in one. From protocol version 9, an inventory has a digest of its daemon's label.
+The rank prefers the domain with the fewest daemons that have the same messages. That alone would send concurrent senders into the same empty domain, because each has only a survey from before the others' copies. So a tie goes to the sender's own domain, which keeps the spread that the holders had.
+
+**Cost.** With labels, the domain outranks the preference for a leaf that has restarted recently, so a rolling restart can copy a segment more often.
+
+**Limit.** An inventory of version 8 has no label, and hosts without labels are not spread by their addresses.
+
+**Test.** `stops_keep_the_copies_in_distinct_failure_domains` fails without the second fix.

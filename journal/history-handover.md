@@ -21,4 +21,4 @@ The rank counts related shards instead of testing for one, which also spreads th
 
 **Cost.** A collision wastes the copies that were in flight, at most 12 segments or 3 MiB for each sender and target. After that, the rank avoids a target that has any shard of another holder. With a history of only 1.4 MB, 12 concurrent stops copied 6.0 MB instead of 2.9 MB.
 
-**Not solved.** The rank ignores failure domains, because an inventory has no label. The daemon that stops runs the handover, so each stop of an earlier build still has that build's order and limits.
+**Not solved.** At protocol version 8, the rank ignores [failure domains](bug-2602-concurrent-stops-merge-copies.md). The daemon that stops runs the handover, so each stop of an earlier build still has that build's order and limits.

@@ -50,7 +50,7 @@ impl Backfill {
         outbox: &mut Outbox,
         (member, position): (SocketAddr, u64),
     ) {
-        let rest = Span { after: position.max(store.expired_position), through: u64::MAX };
+        let rest = Span { after: position.max(store.expired_position).max(store.released_position), through: u64::MAX };
         if let Some(span) = store.find_gap(Shard::Holder(self.slot), rest) {
             outbox.send_message(context, member, HistoryMessage::PositionRequest { slot: self.slot, span });
         } else {

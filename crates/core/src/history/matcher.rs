@@ -35,6 +35,16 @@ impl NameKey {
         let (names, has_one_name) = (route.get_encoded_names(), route.count_groups() == 1);
         Self { hash: hash_name(names.get(usize::from(has_one_name)..).unwrap_or_default()), has_one_name }
     }
+
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        u64::from(u32::from_le_bytes(self.hash)) | u64::from(self.has_one_name) << 32
+    }
+
+    #[cfg(test)]
+    pub fn from_bits(bits: u64) -> Self {
+        Self { hash: (bits as u32).to_le_bytes(), has_one_name: bits >> 32 != 0 }
+    }
 }
 
 pub(super) struct Matcher {

@@ -4,6 +4,7 @@
 //! Each replica's `recorder` appends the messages that it holds anyway to its `store`, from which its `server` answers
 //! reads. A daemon's `replays` find those stores in a `directory`, and share each `round` of `reads`, which proves that it
 //! is complete. A daemon makes `offers` of the segments that have too few copies, and the receiver's `downloads` copy them.
+//! A store that would overflow `moves` its oldest segments that way, and both select among the `targets`.
 //! A former holder's `backfill` adds its last payloads, with the `positions` that the ring members keep.
 
 mod backfill;
@@ -12,27 +13,32 @@ mod directory;
 mod downloads;
 mod filters;
 mod matcher;
+mod moves;
 mod offers;
 mod outbox;
 mod positions;
 mod reads;
 mod recorder;
+mod released;
 mod replays;
 mod round;
 mod segment;
 mod server;
 mod store;
+mod targets;
 mod window;
 
 use std::net::SocketAddr;
 
 use crate::Time;
-use crate::format::messages::history::{HistoryMessage, Inventory};
+use crate::format::datagram::compute_digest;
+use crate::format::messages::history::{HistoryMessage, Inventory, InventoryDetails, SPREAD_READ_VERSION};
 use crate::format::ring_config::Peer;
 use crate::replication::payload::PayloadStore;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 use downloads::Downloads;
+use moves::Moves;
 use offers::Offers;
 use outbox::Outbox;
 pub(crate) use recorder::Recorder;
@@ -48,6 +54,7 @@ pub(crate) struct Environment<'a> {
     /// The ring that has replaced this former member's. Its stream can have ended before that.
     pub successors: &'a [Peer],
     pub ring_epoch: u32,
+    pub failure_domain: &'a str,
     /// Present on a replica.
     pub sequencer: Option<&'a Sequencer>,
     /// The result of [`list_daemons`] when this replica left its lost generation.
@@ -83,6 +90,10 @@ impl Environment<'_> {
         addresses.chain(self.successors.iter().map(|peer| peer.address))
     }
 
+    fn compute_domain_digest(&self) -> Option<u64> {
+        (!self.failure_domain.is_empty()).then(|| compute_digest(self.failure_domain.bytes()))
+    }
+
     fn is_member(&self, address: SocketAddr) -> bool {
         self.members.iter().any(|&(_, member)| member == address)
     }
@@ -93,6 +104,7 @@ pub(crate) struct History {
     pub replays: Replays,
     server: Server,
     offers: Offers,
+    moves: Moves,
     downloads: Downloads,
     outbox: Outbox,
     started_at: Time,
@@ -104,6 +116,7 @@ impl History {
             replays: Replays::default(),
             server: Server::default(),
             offers: Offers::default(),
+            moves: Moves::default(),
             downloads: Downloads::default(),
             outbox: Outbox::new(generation, incarnation),
             started_at: now,
@@ -112,7 +125,7 @@ impl History {
 
     /// Ends the copies to and from other daemons. The replays and the reads of others continue.
     pub fn cancel_copies(&mut self) {
-        (self.offers, self.downloads) = Default::default();
+        (self.offers, self.moves, self.downloads) = Default::default();
     }
 
     /// Whether an exiting daemon has no segment left that another could take.
@@ -136,7 +149,21 @@ impl History {
             uptime: context.now - self.started_at,
             sources,
             daemons: Vec::new(),
+            details: InventoryDetails { domain_digest: environment.compute_domain_digest(), reach: None },
         })
+    }
+
+    fn send_inventory(&mut self, context: &mut Context, destination: SocketAddr, inventory: Box<Inventory>) {
+        let message = match inventory.details {
+            details
+                if context.config.settings.protocol_version >= SPREAD_READ_VERSION
+                    && details != InventoryDetails::default() =>
+            {
+                HistoryMessage::DetailedInventory(inventory, details)
+            }
+            _ => HistoryMessage::Inventory(inventory),
+        };
+        self.outbox.send_message(context, destination, message);
     }
 
     /// `source` has sent `message` for this generation.
@@ -156,9 +183,14 @@ impl History {
                     inventory.daemons =
                         environment.sequencer.map_or_else(|| environment.former_daemons.to_vec(), list_daemons);
                 }
-                self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+                self.send_inventory(context, source, inventory);
+            }
+            HistoryMessage::DetailedInventory(mut inventory, details) => {
+                inventory.details = details;
+                self.handle_message(context, environment, store, source, HistoryMessage::Inventory(inventory));
             }
             HistoryMessage::Inventory(inventory) => {
+                self.moves.handle_inventory(context, store, source, &inventory);
                 self.offers.handle_inventory(context, source, &inventory);
                 self.replays.handle_inventory(context, source, &inventory);
             }
@@ -187,7 +219,7 @@ impl History {
                 if inventory.free_bytes.is_some() {
                     self.downloads.handle_offer(context, &mut self.outbox, store, source, offer);
                 }
-                self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+                self.send_inventory(context, source, inventory);
             }
             HistoryMessage::PositionRequest { slot, span } => {
                 if let Some(page) = store.positions.as_ref().map(|positions| positions.read_page(slot, span)) {
@@ -210,12 +242,13 @@ impl History {
             self.handle_message(context, environment, store, context.config.address, message);
         }
         store.backfill = store.backfill.and_then(|each| each.poll_pass(context, environment, store, &mut self.outbox));
-        self.server.serve_requests(context, environment, store, &mut self.outbox);
+        self.server.serve_requests(context, environment, store, &self.moves, &mut self.outbox);
         self.replays.poll_rounds(context, environment, &mut self.outbox);
         for source in self.downloads.poll_reads(context, store, &mut self.outbox) {
             let inventory = self.build_inventory(context, environment, store);
-            self.outbox.send_message(context, source, HistoryMessage::Inventory(inventory));
+            self.send_inventory(context, source, inventory);
         }
         self.offers.poll_offers(context, environment, store, &mut self.outbox);
+        self.moves.poll_moves(context, environment, store, &mut self.outbox);
     }
 }

@@ -13,10 +13,11 @@ use super::directory::{Directory, Source, select_common_position};
 use super::outbox::Outbox;
 use super::segment::Segment;
 use super::store::HistoryStore;
+use super::targets::{
+    RelatedShards, can_keep, compute_tie_breaker, find_segment, has_space_for, has_span, rank_domain, send_offer,
+};
 use crate::Time;
-use crate::base::daemon_set::{DaemonSet, Slot};
-use crate::format::datagram::compute_digest;
-use crate::format::messages::history::{HistoryMessage, Inventory, Offer, Shard, Span};
+use crate::format::messages::history::{HistoryMessage, Inventory, Shard, Span};
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;
@@ -26,7 +27,6 @@ use crate::transport::context::Context;
 const MAX_URGENT_COUNT: usize = 12;
 /// The segments that one poll examines.
 const MAX_EXAMINED_COUNT: usize = 32;
-const ALL_POSITIONS: Span = Span { after: 0, through: u64::MAX };
 
 struct OpenOffer {
     target: SocketAddr,
@@ -90,38 +90,6 @@ pub(super) struct Offers {
     is_exiting: bool,
 }
 
-fn has_span(inventory: &Inventory, shard: Shard, span: Span) -> bool {
-    inventory.spans.iter().any(|&(each, stored)| each == shard && stored.covers(span))
-}
-
-fn has_space_for(inventory: &Inventory, segment: &Segment) -> bool {
-    inventory.free_bytes >= Some(segment.get_memory_bytes() as u64)
-}
-
-/// Whether the daemon of `inventory` would not discard a copy of `segment` from `store` at once.
-fn can_keep(inventory: &Inventory, store: &HistoryStore, segment: &Segment) -> bool {
-    let last_position = segment.rows.last().map_or(segment.span.through, |row| row.position);
-    // It has a shorter history. A position that both daemons have can instead be from a third one's exit.
-    let has_expired =
-        inventory.expired_position >= last_position && inventory.expired_position > store.expired_position;
-    // A daemon without space discards its oldest segment, which must not be the copy.
-    let has_older_segment = inventory.free_bytes.is_some() && inventory.expired_position <= segment.span.after;
-    !has_expired && (has_space_for(inventory, segment) || has_older_segment)
-}
-
-/// Counts the shards of the `holders` that the daemon of `inventory` has in `span`. Its crash would also cost those copies.
-fn count_related_shards(inventory: &Inventory, holders: &DaemonSet, span: Span) -> u32 {
-    let slots = inventory.spans.iter().filter_map(|&(shard, stored)| match shard {
-        Shard::Holder(slot) if holders.contains(slot) && stored.overlaps(span) => Some(slot),
-        _ => None,
-    });
-    DaemonSet::from_iter(slots).count_slots()
-}
-
-fn find_segment(store: &HistoryStore, shard: Shard, span: Span) -> Option<&Segment> {
-    store.iterate_after(shard, span.after).next().filter(|segment| segment.span.after == span.after)
-}
-
 impl Pass {
     /// Whether this daemon's stop waits for the pass.
     fn is_urgent(&self) -> bool {
@@ -165,9 +133,10 @@ impl Pass {
         if is_complete || !(self.is_urgent() || first_member == Some(own_address)) {
             return None;
         }
-        let all_holders = (0..segment.rows.len()).flat_map(|index| segment.get_entry(index).holders);
-        let holders = DaemonSet::from_iter(all_holders.copied().filter(|&slot: &Slot| Shard::Holder(slot) != shard));
-        let count_related = |source: &Source| count_related_shards(&source.inventory, &holders, span);
+        let related = RelatedShards::new(shard, span, segment);
+        let count_related = |source: &Source| related.count_shards(&source.inventory);
+        let domains = related.list_domains(&self.directory, (self.cause != Cause::Repair).then_some(own_address));
+        let own_domain = environment.compute_domain_digest();
         // Daemons that stop together can have selected the same target. The inventory that lists a copy also lists every
         // earlier one, so all but the first of them see that here.
         let owner_related_count =
@@ -178,12 +147,18 @@ impl Pass {
             let is_preferred = (shard == Shard::Log) == environment.iterate_replicas().any(|each| each == address);
             // A rolling restart does not return to the daemons that it has passed.
             let age_rank = inventory.uptime.as_secs().checked_ilog(4);
-            let tie_breaker = compute_digest(format!("{own_address}{address}").bytes().rev());
-            // Another holder that has begun to fill this daemon will also offer it the rest.
-            let has_other_sender = count_related_shards(inventory, &holders, ALL_POSITIONS) > 0;
             let lacks_space = !has_space_for(inventory, segment);
             let sender_count = if self.avoids_busy_targets { source.other_sender_count } else { 0 };
-            (count_related(source), lacks_space, sender_count, has_other_sender, !is_preferred, age_rank, tie_breaker)
+            (
+                count_related(source),
+                lacks_space,
+                sender_count,
+                rank_domain(&domains, own_domain, inventory),
+                related.has_other_sender(inventory),
+                !is_preferred,
+                age_rank,
+                compute_tie_breaker(context, address),
+            )
         };
         let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent() || environment.is_member(address));
         targets
@@ -301,9 +276,8 @@ impl Pass {
                 && let Some((segment, source)) =
                     find_segment(store, shard, span).zip(self.directory.sources.get(&target))
             {
-                let (ages, round_trip) = (segment.times.map(|time| context.now - time), source.round_trip);
-                let offer = Offer { shard, span, ages, round_trip, is_urgent: self.cause != Cause::Repair };
-                outbox.send_message(context, target, HistoryMessage::Offer(offer));
+                let is_urgent = self.cause != Cause::Repair;
+                send_offer(context, outbox, (target, source.round_trip), (shard, span), segment, is_urgent);
             }
         }
         if self.is_urgent() && self.sent_bytes < context.counters.history_sent_bytes {

@@ -64,6 +64,8 @@ pub(super) struct Row {
     pub position: u64,
     pub previous_position: u64,
     pub name_key: NameKey,
+    /// The result of [`Self::compute_parity`] when the row was added.
+    parity: u8,
     holder_count: u16,
     holders_start: u32,
     /// The body starts at the previous row's end.
@@ -71,6 +73,22 @@ pub(super) struct Row {
 }
 
 const _: () = assert!(size_of::<Row>() == 32);
+
+impl Row {
+    /// Returns the XOR of all bytes of the other fields.
+    #[inline]
+    fn compute_parity(&self) -> u8 {
+        let offsets = u64::from(self.holders_start ^ self.body_end) ^ u64::from(self.holder_count);
+        let bits = self.position ^ self.previous_position ^ self.name_key.to_bits() ^ offsets;
+        [32, 16, 8].into_iter().fold(bits, |bits, shift| bits ^ bits >> shift) as u8
+    }
+
+    /// A changed `name_key` would hide the message from a filter, although its link still counts.
+    #[inline]
+    pub fn is_parity_valid(&self) -> bool {
+        self.parity == self.compute_parity()
+    }
+}
 
 pub(super) struct Segment {
     pub span: Span,
@@ -150,14 +168,16 @@ impl Segment {
             self.bodies.reserve_exact(capacity - self.bodies.len());
         }
         self.bodies.extend_from_slice(body);
-        self.rows.push(Row {
+        let row = Row {
             position,
             previous_position,
             name_key: NameKey::from_route(route),
+            parity: 0,
             holder_count: holders.len() as u16,
             holders_start: (self.holders.len() - holders.len()) as u32,
             body_end: self.bodies.len() as u32,
-        });
+        };
+        self.rows.push(Row { parity: row.compute_parity(), ..row });
     }
 
     /// Returns the index of the first row after `position`.
@@ -175,6 +195,11 @@ impl Segment {
             holders: &self.holders[row.holders_start as usize..][..row.holder_count.into()],
             body: &self.bodies[body_start as usize..row.body_end as usize],
         }
+    }
+
+    /// Iterates over the holders of all messages, with repetitions.
+    pub fn iterate_holders(&self) -> impl Iterator<Item = Slot> + '_ {
+        self.holders.iter().copied()
     }
 
     /// Returns the position of the last message of any shard up to `position`, if this segment shows it.

@@ -8,6 +8,7 @@ use super::Environment;
 use super::budget::{Budget, RateMeter};
 use super::filters::{FilterCache, Lookup};
 use super::matcher::Matcher;
+use super::moves::Moves;
 use super::outbox::Outbox;
 use super::segment::{Entry, compute_link};
 use super::store::HistoryStore;
@@ -81,7 +82,8 @@ fn write_entry(entry: &Entry, entries: &mut Vec<u8>, skipped_bytes: usize, max_b
     (body_end < entry.body.len()).then_some(header_bytes + body_end)
 }
 
-/// Returns the end of the page, its entries and the cost of its scan, or `None` if the store lacks its first position.
+/// Returns the end of the page, its entries and the cost of its scan, or `None` if the store lacks one of its positions,
+/// or has a corrupt row there.
 fn read_page(store: &HistoryStore, queued: &QueuedRequest) -> Option<(PageEnd, Vec<u8>, usize)> {
     let ReadRequest { shard, span, skipped_bytes, max_bytes, ref selection, .. } = queued.request;
     let (inline_matcher, max_bytes) =
@@ -90,15 +92,13 @@ fn read_page(store: &HistoryStore, queued: &QueuedRequest) -> Option<(PageEnd, V
     let (mut entries, mut scan_cost, queue_delay) = (Vec::new(), 0, Default::default());
     let mut end =
         PageEnd { position: span.after, skipped_bytes, chain_sum: 0, last_message_position: None, queue_delay };
-    for segment in store.iterate_after(shard, span.after) {
-        if segment.span.after > end.position {
-            return None;
-        }
+    for segment in store.iterate_readable(shard, span.after) {
         for index in segment.find_row_after(end.position)..segment.find_row_after(span.through) {
             if scan_cost >= MAX_SCAN_COST || entries.len() >= max_bytes {
                 return Some((end, entries, scan_cost));
             }
-            let (entry, key) = (segment.get_entry(index), segment.rows[index].name_key);
+            let key = Some(&segment.rows[index]).filter(|row| row.is_parity_valid())?.name_key;
+            let entry = segment.get_entry(index);
             scan_cost += ROW_COST;
             if queued.is_first_holder(entry.holders, entry.position) {
                 let is_selected = match matcher.map(|matcher| (matcher, matcher.match_key(key))) {
@@ -189,17 +189,25 @@ impl Server {
         context: &mut Context,
         environment: &Environment,
         store: &HistoryStore,
+        moves: &Moves,
         outbox: &mut Outbox,
     ) {
         self.recording.record_total(context.now, store.recorded_bytes);
         self.filters.discard_unused_filters(context);
-        // An exiting daemon has no part in the ordering that its reads could delay.
-        if self.requests.is_empty() || !(environment.is_exiting || self.budget.check_availability(context)) {
+        if self.requests.is_empty() {
             return;
         }
+        // An exiting daemon has no part in the ordering that its reads could delay.
+        let has_budget = environment.is_exiting || self.budget.check_availability(context);
+        // The recording limits the rate of the moves, and they must keep up with it beside any replays.
+        let is_move = |each: &QueuedRequest| {
+            each.request.selection.filter.is_none() && !each.is_spread && moves.is_move_read(each.source, &each.request)
+        };
         let max_wait = context.get_duration(Timeouts::HISTORY_APPLY_WAIT);
-        let is_due = |QueuedRequest { arrived_at, request, .. }: &QueuedRequest| {
-            !store.is_behind(request.shard, request.span.through) || context.check_deadline(*arrived_at + max_wait)
+        let is_due = |queued @ QueuedRequest { arrived_at, request, .. }: &QueuedRequest| {
+            (has_budget || is_move(queued))
+                && (!store.is_behind(request.shard, request.span.through)
+                    || context.check_deadline(*arrived_at + max_wait))
         };
         let Some(queued) = self.requests.iter().position(is_due).and_then(|index| self.requests.remove(index)) else {
             return;
@@ -218,9 +226,51 @@ impl Server {
             }
             None => outbox.send_message(context, source, HistoryMessage::Unavailable(request.id)),
         }
-        self.budget.spend_bytes(context.now, cost, self.compute_rate(context, environment, &queued));
+        if !is_move(&queued) {
+            self.budget.spend_bytes(context.now, cost, self.compute_rate(context, environment, &queued));
+        }
         if !self.requests.is_empty() {
             context.wake_now();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::messages::history::{Filter, RequestId, Selection, Span};
+    use crate::history::matcher::{NameKey, hash_name};
+    use crate::history::segment::{Row, Segment};
+
+    /// Stores one message to the group `g`, applies `change_row`, and returns the size of a filtered page's entries.
+    fn measure_page(change_row: impl FnOnce(&mut Row)) -> Option<usize> {
+        let (mut segment, body) = (Segment::new(Time(0), 0), [&[0; 9][..], b"\x01a\0\x01\x01g"].concat());
+        segment.push_entry(Entry { position: 1, previous_position: 0, holders: &[], body: &body });
+        segment.truncate_span(1);
+        change_row(&mut segment.rows[0]);
+        let mut store = HistoryStore::default();
+        store.insert_segment(Shard::Log, segment);
+        let filter = Some(Filter { name_hashes: vec![hash_name(b"g")], prefixes: Vec::new() });
+        let request = ReadRequest {
+            id: RequestId { read_id: 1, request_count: 1 },
+            shard: Shard::Log,
+            span: Span { after: 0, through: 1 },
+            skipped_bytes: 0,
+            max_bytes: 1000,
+            selection: Selection { filter, ..Selection::default() },
+        };
+        let source = SocketAddr::from(([127, 0, 0, 1], 1));
+        let queued = QueuedRequest { source, arrived_at: Time(0), request, is_spread: false, matcher: None };
+        read_page(&store, &queued).map(|(_, entries, _)| entries.len())
+    }
+
+    /// Bug 2204. The reader repeats a refused read with the other holders.
+    #[test]
+    fn read_of_a_row_with_a_changed_bit_is_refused() {
+        assert!(measure_page(|_| {}) > Some(0));
+        for bit in (0..=32).map(|index| 1 << index) {
+            let byte_count = measure_page(|row| row.name_key = NameKey::from_bits(row.name_key.to_bits() ^ bit));
+            assert_eq!(byte_count, None, "bit = {bit:#x}");
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::backfill::Backfill;
 use super::positions::PositionIndex;
+use super::released::ReleasedSegments;
 use super::segment::{Entry, Segment};
 use crate::Time;
 use crate::base::time::SignedTime;
@@ -36,6 +37,9 @@ struct SegmentList {
 pub(crate) struct HistoryStore {
     lists: BTreeMap<Shard, SegmentList>,
     memory_bytes: usize,
+    released: ReleasedSegments,
+    /// The end of the latest segment that has moved to another daemon.
+    pub(super) released_position: u64,
     /// That of the last discarded segment of an open shard, for the next segment. The allocator would return its pages
     /// to the kernel. `memory_bytes` omits it.
     spare_buffer: Vec<u8>,
@@ -72,6 +76,11 @@ impl SegmentList {
 
 impl HistoryStore {
     pub fn get_memory_bytes(&self) -> usize {
+        self.get_needed_bytes() + self.released.memory_bytes
+    }
+
+    /// Omits the released segments, which yield their memory on demand.
+    fn get_needed_bytes(&self) -> usize {
         self.memory_bytes + self.positions.as_ref().map_or(0, |positions| positions.memory_bytes)
     }
 
@@ -82,7 +91,7 @@ impl HistoryStore {
     }
 
     pub(super) fn get_free_bytes(&self) -> usize {
-        self.limit_bytes.unwrap_or(0).saturating_sub(self.get_memory_bytes())
+        self.limit_bytes.unwrap_or(0).saturating_sub(self.get_needed_bytes())
     }
 
     #[inline]
@@ -226,6 +235,40 @@ impl HistoryStore {
             .flat_map(move |segments| segments.range(segments.partition_point(|each| each.span.through <= position)..))
     }
 
+    /// Iterates over consecutive segments of `shard`, released ones too, from the one that has the position after `position`.
+    pub(super) fn iterate_readable(&self, shard: Shard, position: u64) -> impl Iterator<Item = &Segment> {
+        let find_segment = move |after: u64| {
+            let stored = self.iterate_after(shard, after).next().filter(|segment| segment.span.after <= after);
+            stored.or_else(|| self.released.find_segment(shard, after + 1))
+        };
+        std::iter::successors(find_segment(position), move |segment| find_segment(segment.span.through))
+    }
+
+    /// Lists the oldest complete segments with messages in the holders' shards, at most `max_count`, the oldest first.
+    pub(super) fn list_oldest_segments(&self, max_count: usize) -> Vec<(Shard, &Segment)> {
+        let lists = self.lists.iter().filter(|&(&shard, _)| shard != Shard::Log);
+        let mut segments = Vec::from_iter(lists.flat_map(|(&shard, list)| {
+            let complete = list.segments.range(..list.segments.len() - usize::from(list.is_open));
+            complete.filter(|segment| !segment.rows.is_empty()).take(max_count).map(move |segment| (shard, segment))
+        }));
+        segments.sort_by_key(|(_, segment)| segment.times[1]);
+        segments.truncate(max_count);
+        segments
+    }
+
+    /// Stops listing the complete segment with `span`, which another daemon has. That is no expiry.
+    pub(super) fn release_segment(&mut self, context: &Context, shard: Shard, span: Span) {
+        let Some(list) = self.lists.get_mut(&shard) else { return };
+        let mut complete = list.segments.range(..list.segments.len() - usize::from(list.is_open));
+        if let Some(segment) = complete.position(|each| each.span == span).and_then(|index| list.segments.remove(index))
+        {
+            self.memory_bytes -= segment.get_memory_bytes();
+            self.released_position = self.released_position.max(span.through);
+            self.released.push_segment(context, shard, segment);
+            self.lists.retain(|_, list| !list.segments.is_empty());
+        }
+    }
+
     pub(super) fn iterate_segments(&self) -> impl Iterator<Item = (Shard, &Segment)> {
         self.lists.iter().flat_map(|(&shard, list)| list.segments.iter().map(move |segment| (shard, segment)))
     }
@@ -285,7 +328,8 @@ impl HistoryStore {
         if let Some((positions, sequencer)) = self.positions.as_mut().zip(sequencer) {
             positions.discard_runs(context, sequencer, limit_bytes / INDEX_DIVISOR);
         }
-        if context.check_deadline(self.expires_at) || self.get_memory_bytes() > limit_bytes {
+        self.released.discard_segments(context, self.get_free_bytes());
+        if context.check_deadline(self.expires_at) || self.get_needed_bytes() > limit_bytes {
             self.discard_segments(context, limit_bytes);
         }
     }
@@ -299,7 +343,7 @@ impl HistoryStore {
                 return;
             };
             self.expires_at = time + context.config.tuning.history_duration;
-            if !context.check_deadline(self.expires_at) && self.get_memory_bytes() <= limit_bytes {
+            if !context.check_deadline(self.expires_at) && self.get_needed_bytes() <= limit_bytes {
                 return;
             }
             context.counters.history_eviction_count += u64::from(context.now < self.expires_at && limit_bytes > 0);

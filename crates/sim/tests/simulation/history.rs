@@ -3,6 +3,7 @@
 mod bandwidth;
 mod impaired_sources;
 mod leaves;
+mod moves;
 mod short_histories;
 mod verdicts;
 

@@ -256,9 +256,8 @@ fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts() {
     restart_majority(true);
 }
 
-/// Bug 3003, which is open. The 9 followers have space for 36 MiB, and the 3 copies take 15 MB.
+/// Bug 3003. The 9 followers have space for 36 MiB, and the 3 copies take 15 MB.
 #[test]
-#[should_panic(expected = "Some(Expired)")]
 fn history_of_one_busy_sender_uses_the_space_of_all_followers() {
     let mut parameters = build_ring_parameters(12, 3);
     parameters.settings.commit_copies = 3;

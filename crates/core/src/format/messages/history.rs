@@ -65,6 +65,18 @@ pub(crate) struct Inventory {
     pub sources: Vec<SocketAddr>,
     /// From a replica, on request: every admitted daemon, and whether that is active.
     pub daemons: Vec<(SocketAddr, bool)>,
+    /// Only [`HistoryMessage::DetailedInventory`] transmits them.
+    #[serde(skip)]
+    pub details: InventoryDetails,
+}
+
+/// The part of an [`Inventory`] that protocol version 8 lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct InventoryDetails {
+    /// The digest of the daemon's `failure_domain`, unless that is empty.
+    pub domain_digest: Option<u64>,
+    /// How far back its store reaches, if it has evicted messages for `history_bytes`.
+    pub reach: Option<Duration>,
 }
 
 /// Selects messages by their group names. It may also select others.
@@ -224,4 +236,5 @@ pub(crate) enum HistoryMessage {
     /// The sender has dropped this `SpreadRead`, because it lacks the parts of its filter with these indexes, and maybe others.
     MissingFilterParts(RequestId, Vec<u16>),
     FilterPart(FilterPart),
+    DetailedInventory(Box<Inventory>, InventoryDetails),
 }

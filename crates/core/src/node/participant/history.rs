@@ -28,11 +28,13 @@ impl Participant {
         let is_exiting = is_stopping && self.is_removed && !self.replica.is_awaiting_successor();
         let ((store, sequencer, payloads, successors), ring) =
             (self.replica.get_history_store_mut(), self.delivery.ring.as_ref());
+        let label = self.delivery.inherited_failure_domain.as_ref().unwrap_or(&self.identity.failure_domain);
         let environment = Environment {
             members: ring.map_or(&[], |ring| &ring.members),
             followers: &self.delivery.followers,
             successors,
             ring_epoch: ring.map_or(0, |ring| ring.epoch),
+            failure_domain: label,
             sequencer,
             payloads,
             is_busy,

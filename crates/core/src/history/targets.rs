@@ -1,0 +1,110 @@
+//! What the sender of an [`Offer`] needs to select its target. A shard is *related* to a segment if it has some of the same
+//! messages, so that one failure would cost two of their copies if one daemon or failure domain had both.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::directory::Directory;
+use super::outbox::Outbox;
+use super::segment::Segment;
+use super::store::HistoryStore;
+use crate::base::daemon_set::DaemonSet;
+use crate::format::datagram::compute_digest;
+use crate::format::messages::history::{HistoryMessage, Inventory, Offer, Shard, Span};
+use crate::transport::context::Context;
+
+const ALL_POSITIONS: Span = Span { after: 0, through: u64::MAX };
+
+pub(super) fn has_span(inventory: &Inventory, shard: Shard, span: Span) -> bool {
+    inventory.spans.iter().any(|&(each, stored)| each == shard && stored.covers(span))
+}
+
+pub(super) fn has_space_for(inventory: &Inventory, segment: &Segment) -> bool {
+    inventory.free_bytes >= Some(segment.get_memory_bytes() as u64)
+}
+
+/// Whether the daemon of `inventory` has space for copies for which no exit waits: a quarter of this daemon's limit.
+pub(super) fn has_spare_space(context: &Context, inventory: &Inventory) -> bool {
+    inventory.free_bytes > Some(context.config.tuning.history_bytes as u64 / 4)
+}
+
+/// Whether the daemon of `inventory` would not discard a copy of `segment` from `store` at once.
+pub(super) fn can_keep(inventory: &Inventory, store: &HistoryStore, segment: &Segment) -> bool {
+    let last_position = segment.rows.last().map_or(segment.span.through, |row| row.position);
+    // It has a shorter history. A position that both daemons have can instead be from a third one's exit.
+    let has_expired =
+        inventory.expired_position >= last_position && inventory.expired_position > store.expired_position;
+    // A daemon without space discards its oldest segment, which must not be the copy.
+    let has_older_segment = inventory.free_bytes.is_some() && inventory.expired_position <= segment.span.after;
+    !has_expired && (has_space_for(inventory, segment) || has_older_segment)
+}
+
+pub(super) fn find_segment(store: &HistoryStore, shard: Shard, span: Span) -> Option<&Segment> {
+    store.iterate_after(shard, span.after).next().filter(|segment| segment.span.after == span.after)
+}
+
+/// The result differs between senders, so that they prefer different targets.
+pub(super) fn compute_tie_breaker(context: &Context, target: SocketAddr) -> u64 {
+    compute_digest(format!("{}{target}", context.config.address).bytes().rev())
+}
+
+/// Asks `target` to copy `span`, which `segment` covers.
+pub(super) fn send_offer(
+    context: &mut Context,
+    outbox: &mut Outbox,
+    (target, round_trip): (SocketAddr, Duration),
+    (shard, span): (Shard, Span),
+    segment: &Segment,
+    is_urgent: bool,
+) {
+    let ages = segment.times.map(|time| context.now - time);
+    outbox.send_message(context, target, HistoryMessage::Offer(Offer { shard, span, ages, round_trip, is_urgent }));
+}
+
+/// The shards that are related to one segment.
+pub(super) struct RelatedShards {
+    shard: Shard,
+    span: Span,
+    /// The other holders of its messages.
+    slots: DaemonSet,
+}
+
+impl RelatedShards {
+    pub fn new(shard: Shard, span: Span, segment: &Segment) -> Self {
+        let slots = segment.iterate_holders().filter(|&slot| Shard::Holder(slot) != shard).collect();
+        Self { shard, span, slots }
+    }
+
+    fn count_in_span(&self, inventory: &Inventory, span: Span) -> u32 {
+        let slots = inventory.spans.iter().filter_map(|&(shard, stored)| match shard {
+            Shard::Holder(slot) if self.slots.contains(slot) && stored.overlaps(span) => Some(slot),
+            _ => None,
+        });
+        DaemonSet::from_iter(slots).count_slots()
+    }
+
+    /// Counts those that the daemon of `inventory` has in the segment's span.
+    pub fn count_shards(&self, inventory: &Inventory) -> u32 {
+        self.count_in_span(inventory, self.span)
+    }
+
+    /// Another holder that has begun to fill the daemon of `inventory` will also offer it the rest.
+    pub fn has_other_sender(&self, inventory: &Inventory) -> bool {
+        self.count_in_span(inventory, ALL_POSITIONS) > 0
+    }
+
+    /// Lists the failure domain of each labeled daemon that has a related shard or the segment, except `sender`.
+    pub fn list_domains(&self, directory: &Directory, sender: Option<SocketAddr>) -> Vec<u64> {
+        let others = directory.sources.iter().filter(|&(&address, _)| Some(address) != sender);
+        let labeled = others.filter_map(|(_, each)| Some((each.inventory.details.domain_digest?, &each.inventory)));
+        let owners = labeled.filter(|(_, each)| self.count_shards(each) > 0 || has_span(each, self.shard, self.span));
+        owners.map(|(digest, _)| digest).collect()
+    }
+}
+
+/// Ranks the failure domain of `inventory`, given the result of [`RelatedShards::list_domains`]. Among equal ones, it prefers
+/// the sender's. The holders were spread over the domains, so those that copy at the same time then keep that spread.
+pub(super) fn rank_domain(domains: &[u64], sender_domain: Option<u64>, inventory: &Inventory) -> (usize, bool) {
+    let domain = inventory.details.domain_digest;
+    (domains.iter().filter(|&&each| Some(each) == domain).count(), domain != sender_domain)
+}

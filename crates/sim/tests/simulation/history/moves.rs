@@ -1,0 +1,158 @@
+//! One busy sender, whose holders move their oldest segments to other followers (bug 3003), and the spread of all copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ordercast_wire::request::Service;
+
+use super::*;
+
+const HISTORY_BYTES: usize = 4 << 20;
+const PAYLOAD_BYTES: usize = 5000;
+const DOMAIN_COUNT: usize = 3;
+
+/// The 9 followers have space for about 1,900 messages of the sender, and its holders for 800.
+struct BusyCluster {
+    cluster: HistoryCluster,
+    sender: ConnectionIndex,
+    message_count: usize,
+}
+
+impl BusyCluster {
+    fn start_cluster(protocol_version: u8, failure_domain_count: usize) -> Self {
+        let mut parameters = Parameters { failure_domain_count, ..build_follower_parameters() };
+        (parameters.settings.protocol_version, parameters.tuning.history_bytes) = (protocol_version, HISTORY_BYTES);
+        parameters.tuning.history_duration = 300 * SECOND;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+        simulation.run_for(SECOND);
+        let cursor = simulation.cluster.get_status(0).position;
+        let follower = simulation.cluster.list_hosts_with_role(Role::Replica)[0];
+        let sender = simulation.cluster.connect_client(follower, "sender").unwrap();
+        Self { cluster: HistoryCluster { simulation, cursor, reader_count: 0 }, sender, message_count: 0 }
+    }
+
+    /// Sends 1 MB/s. One message in 50 is for the group `quiet`.
+    fn send_messages(&mut self, count: usize) {
+        for _ in 0..count {
+            let group = if self.message_count.is_multiple_of(50) { "quiet" } else { "busy" };
+            assert!(self.cluster.simulation.cluster.send_message(
+                self.sender,
+                Service::Agreed,
+                &[group],
+                PAYLOAD_BYTES
+            ));
+            self.cluster.simulation.run_for(5 * MILLISECOND);
+            self.message_count += 1;
+        }
+    }
+
+    /// Lists the daemons that store each message.
+    fn list_owners(&self) -> BTreeMap<u64, BTreeSet<HostIndex>> {
+        let (cluster, mut owners) = (&self.cluster.simulation.cluster, BTreeMap::<_, BTreeSet<_>>::new());
+        for host in cluster.list_running_hosts() {
+            for [position, _] in cluster.get_node(host).unwrap().list_history_messages() {
+                owners.entry(position).or_default().insert(host);
+            }
+        }
+        owners
+    }
+
+    fn list_first_owners(&self) -> Vec<HostIndex> {
+        Vec::from_iter(self.list_owners().into_values().next().unwrap())
+    }
+
+    /// Requires that the owners of each message have `COMMIT_COPIES` distinct results of `get_key`.
+    #[track_caller]
+    fn assert_distinct_owners(&mut self, get_key: impl Fn(HostIndex) -> usize) {
+        self.cluster.simulation.run_for(SECOND);
+        assert!((0..18).all(|host| self.cluster.get_counters(host).history_eviction_count == 0));
+        let owners = self.list_owners();
+        assert_eq!(owners.len(), self.message_count);
+        for (position, hosts) in owners {
+            let keys = BTreeSet::from_iter(hosts.iter().copied().map(&get_key));
+            assert!(keys.len() >= COMMIT_COPIES, "the message at position {position} is on the hosts {hosts:?}");
+        }
+    }
+
+    #[track_caller]
+    fn finish_with_complete_replay(mut self) {
+        let result = self.cluster.run_replay(0, Some(self.cluster.cursor), ALL_GROUPS);
+        assert_eq!((result.gap, result.message_count), (None, self.message_count));
+        self.cluster.simulation.finish_run();
+    }
+}
+
+/// Each round covers the segments that are moving. The holders answer a survey later than their targets.
+#[test]
+fn replays_during_moves_have_every_message() {
+    for protocol_version in [8, 9] {
+        let mut busy = BusyCluster::start_cluster(protocol_version, 0);
+        busy.send_messages(600);
+        let (holders, leaf) = (busy.list_first_owners(), busy.cluster.list_hosts(Role::Leaf)[0]);
+        let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+        let rule = LinkRule::impair_inbound(&holders, Filter::Kind("History"), delay);
+        busy.cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        for index in 0..12 {
+            let (min_count, after) = (busy.message_count / 50, (index % 2 == 0).then_some(busy.cluster.cursor));
+            let replay = busy.cluster.start_replay(leaf, after, &["quiet"]);
+            busy.send_messages(75);
+            let result = busy.cluster.wait_for_results(&[replay])[0];
+            assert!(result.gap.is_none() && result.message_count >= min_count, "{result:?} at index {index}");
+            assert!((0..18).all(|host| busy.cluster.get_counters(host).history_bytes <= HISTORY_BYTES as u64));
+        }
+        busy.assert_distinct_owners(|host| host);
+        busy.finish_with_complete_replay();
+    }
+}
+
+#[test]
+fn moves_outlast_the_stop_and_the_silence_of_their_targets() {
+    let mut busy = BusyCluster::start_cluster(9, 0);
+    busy.send_messages(900);
+    let (targets, cluster) = (busy.list_first_owners(), &mut busy.cluster.simulation.cluster);
+    assert!(targets.iter().all(|&host| cluster.get_node(host).unwrap().get_counters().history_copied_bytes > 0));
+    let rule = LinkRule::impair_inbound(&targets[..1], Filter::Kind("History"), Impairment::Loss(1.0));
+    let faults = [Fault::Noise(vec![rule]), Fault::Stop(targets[1..2].to_vec())].map(|each| cluster.inject_fault(each));
+    // The free space of a holder must last until its offers time out.
+    for _ in 0..8 {
+        busy.send_messages(50);
+        busy.cluster.simulation.run_for(250 * MILLISECOND);
+    }
+    faults.into_iter().for_each(|fault| busy.cluster.simulation.cluster.heal_fault(fault));
+    busy.cluster.simulation.wait_until_formed();
+    busy.assert_distinct_owners(|host| host);
+    busy.finish_with_complete_replay();
+}
+
+#[test]
+fn replay_reports_the_gap_once_all_followers_are_full() {
+    let mut busy = BusyCluster::start_cluster(9, 0);
+    busy.send_messages(3000);
+    let cursor = busy.cluster.cursor;
+    assert!((0..18).all(|host| busy.cluster.get_counters(host).history_bytes <= HISTORY_BYTES as u64));
+    assert_eq!(busy.cluster.run_replay(0, Some(cursor), &["quiet"]).gap, Some(HistoryGap::Expired));
+    assert_eq!(busy.cluster.run_replay(0, None, &["quiet"]).gap, None);
+    busy.cluster.simulation.finish_run();
+}
+
+#[test]
+fn moves_keep_the_copies_in_distinct_failure_domains() {
+    let mut busy = BusyCluster::start_cluster(9, DOMAIN_COUNT);
+    busy.send_messages(1200);
+    busy.assert_distinct_owners(|host| host % DOMAIN_COUNT);
+    busy.finish_with_complete_replay();
+}
+
+/// Bug 2602. The owners stop one at a time, and then together.
+#[test]
+fn stops_keep_the_copies_in_distinct_failure_domains() {
+    let mut busy = BusyCluster::start_cluster(9, DOMAIN_COUNT);
+    busy.send_messages(100);
+    busy.assert_distinct_owners(|host| host % DOMAIN_COUNT);
+    for range in [0..1, 1..2, 2..3, 0..3, 0..2] {
+        let owners = busy.list_first_owners();
+        busy.cluster.restart_gracefully(&owners[range]);
+        busy.assert_distinct_owners(|host| host % DOMAIN_COUNT);
+    }
+    busy.finish_with_complete_replay();
+}
