@@ -247,3 +247,14 @@ A model that wrote none of the changes read the diff of all tests, the checker, 
 | The state file's test, `test_tail.py`, the tail's model, the test of 3107, the script of 3003, `history/verdicts.rs`, `HeapLimitTest`, `no-safe-wait`, `no-handover` | Further assertions or actions, or moved code | Stricter, or as strict |
 
 Three later changes were read by somebody who did not write them. A ring loss at version 8 requires agreement only after the loss of a minority: those runs are new, and the guarantees promise no more at that version. The reload episode restores only the timeouts, which changes no run at version 9. The drain beyond a survivor's history was an expected failure, and now requires every message.
+
+## External scripts that fail their set-up
+
+The product no longer reaches the state that these four prepare, so they check nothing. These tests of the project cover their bugs.
+
+| Script | Test |
+| --- | --- |
+| `2003_late_backlog_fails_restart` | `graceful_stop::connections_end_before_the_ring_is_handed_over` |
+| `lost_payload_blocks_ring` | `replicas::payload_loss::ring_whose_members_all_need_a_lost_payload_gives_notices` |
+| `retention_removes_ring` | `ring_member_is_removed_only_once_it_has_left_the_ring_whatever_the_reason`, and `replicas::payload_loss::loss_of_a_payload_that_most_daemons_need_keeps_the_generation`. Neither reaches the retention limit in a whole cluster |
+| `table_counts_replica_twice` | The conformance test `test_restarted_replica_does_not_count_twice` |
