@@ -155,7 +155,7 @@ fn get_version_path(cluster: &TestCluster, index: usize) -> PathBuf {
 
 /// Crashes a cluster at version 8, and returns its version after the restart. The files lack `protocol_version`, which a new
 /// cluster takes as the highest.
-fn restart_cluster_at_version_8(has_version_files: bool) -> u8 {
+fn restart_cluster_at_version_8(edit_version_file: fn(PathBuf) -> std::io::Result<()>) -> u8 {
     let mut cluster = TestCluster::start(3, &["protocol_version=8"]);
     for index in 0..3 {
         cluster.edit_config(index, |config| config.protocol_version = None);
@@ -164,9 +164,7 @@ fn restart_cluster_at_version_8(has_version_files: bool) -> u8 {
     for index in 0..3 {
         cluster.send_signal(index, nix::sys::signal::Signal::SIGKILL).unwrap();
         cluster.wait_for_exit(index, TIMEOUT).unwrap();
-        if !has_version_files {
-            std::fs::remove_file(get_version_path(&cluster, index)).unwrap();
-        }
+        edit_version_file(get_version_path(&cluster, index)).unwrap();
     }
     (0..3).for_each(|index| cluster.restart_daemon(index).unwrap());
     cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
@@ -176,14 +174,20 @@ fn restart_cluster_at_version_8(has_version_files: bool) -> u8 {
 /// Bugs 4320 and 4324.
 #[test]
 fn restart_of_all_daemons_keeps_the_version() {
-    assert_eq!(restart_cluster_at_version_8(true), 8);
+    assert_eq!(restart_cluster_at_version_8(|_| Ok(())), 8);
     assert_eq!(TestCluster::start(1, &[]).query_metrics(0).protocol_version, 9);
 }
 
 /// Bug 4461. A process of 0.3.0 leaves only its generation file.
 #[test]
 fn first_restart_with_this_build_keeps_the_version() {
-    assert_eq!(restart_cluster_at_version_8(false), 8);
+    assert_eq!(restart_cluster_at_version_8(std::fs::remove_file), 8);
+}
+
+/// Bug 4741. A process of 0.3.0 leaves the file of an earlier process, from before the rollback.
+#[test]
+fn version_from_before_a_rollback_is_ignored() {
+    assert_eq!(restart_cluster_at_version_8(|path| std::fs::write(path, "9 1\n")), 8);
 }
 
 /// Bug 4463: the last poll of a stopped daemon recorded the version that it proposes.
@@ -194,7 +198,7 @@ fn graceful_stops_of_all_daemons_keep_the_highest_version() {
         cluster.run_command(index, &["wait"], b"");
         cluster.stop_daemon(index);
         let version = std::fs::read_to_string(get_version_path(&cluster, index)).unwrap();
-        assert_eq!(version.trim(), "9", "daemon at index {index}");
+        assert_eq!(version.split(' ').next(), Some("9"), "daemon at index {index}");
         cluster.restart_daemon(index).unwrap();
     }
     (0..3).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));

@@ -163,11 +163,11 @@ impl EventLoop {
         let (generation_file, generation_record) = GenerationFile::open(config)?;
         node_config.tuning.inherited_presence = generation_record;
         let token_file = TokenFile::open(&config.socket_path);
-        let version_file = VersionFile::open(config, generation_record.is_some());
-        node_config.tuning.last_protocol_version = version_file.version;
         let process_id = draw_unique_value();
         let process_file = ProcessFile::open(config, process_id);
         node_config.tuning.ended_process_id = process_file.as_ref().and_then(|file| file.ended_process_id);
+        let version_file = VersionFile::open(config, &node_config.tuning, process_id);
+        node_config.tuning.last_protocol_version = version_file.version;
         let mut node = Node::new(node_config.clone(), process_id, now);
         node.inherit_token(token_file.token);
         Ok(Self {

@@ -3,38 +3,48 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use ordercast_core::Tuning;
+
 use super::accepted_file::build_state_path;
 use super::lease_file::replace_file;
 use crate::config::Config;
 
-/// The state file `SOCKET_PATH.version`. Every process writes it at its start, except one of 0.3.0.
+/// The state file `SOCKET_PATH.version`, with the version and the id of the process. Every process writes it at its start,
+/// except one of 0.3.0, which leaves only its generation file and its process file.
 pub(super) struct VersionFile {
     path: PathBuf,
     max_version: u8,
+    process_id: u64,
     /// See [`ordercast_core::Tuning::last_protocol_version`].
     pub version: u8,
 }
 
-fn read_version(path: &Path) -> io::Result<Option<u8>> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result?.trim().parse().map(Some).map_err(io::Error::other),
-    }
+fn read_version_and_id(path: &Path) -> io::Result<Option<(u8, u64)>> {
+    let text = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let fields = text.trim().split_once(' ');
+    let values = fields.and_then(|(version, process_id)| version.parse().ok().zip(process_id.parse().ok()));
+    values.map(Some).ok_or_else(|| io::Error::other("expected a version and a process id"))
 }
 
 impl VersionFile {
-    /// `has_generation_record` states whether the previous process has left its generation file.
-    pub fn open(config: &Config, has_generation_record: bool) -> Self {
-        let (path, versions) = (build_state_path(config, ".version"), config.node.tuning.supported_versions);
-        let stored_version = read_version(&path).unwrap_or_else(|error| {
+    /// `tuning` has what the other state files tell of the previous process.
+    pub fn open(config: &Config, tuning: &Tuning, process_id: u64) -> Self {
+        let (path, versions) = (build_state_path(config, ".version"), tuning.supported_versions);
+        let stored_values = read_version_and_id(&path).unwrap_or_else(|error| {
             tracing::warn!(path = %path.display(), %error, "cannot read the protocol version of the previous process");
             None
         });
-        let version = stored_version.unwrap_or(if has_generation_record { versions.min } else { versions.max });
-        let file = Self { path, max_version: versions.max, version: version.min(versions.max) };
-        if stored_version.is_none() {
-            file.write_version();
-        }
+        let version = match (stored_values, tuning.ended_process_id) {
+            (Some((_, stored_id)), Some(ended_id)) if stored_id != ended_id => versions.min,
+            (Some((version, _)), _) => version.min(versions.max),
+            (None, _) if tuning.inherited_presence.is_some() => versions.min,
+            (None, _) => versions.max,
+        };
+        let file = Self { path, max_version: versions.max, process_id, version };
+        file.write_version();
         file
     }
 
@@ -48,7 +58,7 @@ impl VersionFile {
 
     #[cold]
     fn write_version(&self) {
-        if let Err(error) = replace_file(&self.path, &self.version.to_string()) {
+        if let Err(error) = replace_file(&self.path, &format!("{} {}", self.version, self.process_id)) {
             tracing::warn!(path = %self.path.display(), %error, "cannot store the protocol version for the next process");
         }
     }
