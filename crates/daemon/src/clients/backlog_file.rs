@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use ordercast_core::ClientKey;
@@ -24,14 +25,17 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 fn create_file() -> io::Result<File> {
-    Ok(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC)?.into())
+    Ok(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?.into())
 }
 
-/// Leaves the offset at 0, because the client shares it.
+/// Leaves the offset at 0, because the client shares it. The event loop frees the file's pages, so the client must not
+/// be able to add any, nor a seal that forbids freeing them.
 fn fill_file(file: &File, write_contents: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> io::Result<()> {
     let mut writer = BufWriter::with_capacity(MAX_BACKLOG_BYTES, file);
     write_contents(&mut writer)?;
-    writer.rewind()
+    writer.rewind()?;
+    fcntl(file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SEAL))?;
+    Ok(())
 }
 
 /// Writes one of the first `bytes` with each copy of the descriptor, and returns how many it has written.
@@ -112,5 +116,25 @@ impl ClientServer {
         }
         self.closed_buffers.add_file(self.now, own_file, file_bytes, &mut self.receive_charge.kernel_bytes);
         Ok(file_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::fcntl::{FallocateFlags, fallocate};
+
+    use super::*;
+
+    /// Bug 3206.
+    #[test]
+    fn client_cannot_add_pages_or_seals_to_a_filled_file() {
+        let file = create_file().unwrap();
+        fill_file(&file, |writer| writer.write_all(b"backlog")).unwrap();
+        assert_eq!(io::read_to_string(&file).unwrap(), "backlog");
+        assert_eq!((&file).write(b"more").unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+        for flags in [FallocateFlags::empty(), FallocateFlags::FALLOC_FL_KEEP_SIZE] {
+            assert_eq!(fallocate(&file, flags, 0, 1 << 20), Err(Errno::EPERM));
+        }
+        assert_eq!(fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_WRITE)), Err(Errno::EPERM));
     }
 }
