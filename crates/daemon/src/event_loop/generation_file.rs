@@ -5,8 +5,10 @@
 //!
 //! The daemon's name and cluster key select the file, so that a process with another socket removes it too. A process of
 //! another user may be unable to, so the file counts only if it equals its copy next to the socket.
+//! Any user can take that name in `/dev/shm` while it is free. The file then gets a random suffix.
 
 use std::fs;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,6 +32,8 @@ pub(super) struct GenerationFile {
     directories: Vec<PathBuf>,
     /// One for each key. Only the first is written. Empty for a daemon without `hosts`, which has no other generation.
     file_names: Vec<String>,
+    /// This user's files whose names are one of `file_names` and a suffix. Only a start lists the directories for them.
+    suffixed_paths: Vec<PathBuf>,
     copy_path: PathBuf,
     daemon_name: String,
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
@@ -55,6 +59,14 @@ pub(super) fn is_own_file(path: &Path) -> bool {
         .is_ok_and(|metadata| metadata.is_file() && metadata.uid() == nix::unistd::geteuid().as_raw())
 }
 
+/// Creates a file with `line` whose name is that of `path` and a random suffix, and returns its path.
+fn create_suffixed_file(path: &Path, line: &str) -> io::Result<PathBuf> {
+    let prefix = format!("{}-", path.file_name().unwrap_or_default().display());
+    let mut file = tempfile::Builder::new().prefix(&prefix).rand_bytes(12).tempfile_in(path.with_file_name(""))?;
+    writeln!(file, "{line}")?;
+    Ok(file.keep()?.1)
+}
+
 fn measure_file_age(path: &Path) -> Duration {
     let modified_at = path.metadata().and_then(|metadata| metadata.modified());
     modified_at.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default()
@@ -75,14 +87,17 @@ impl GenerationFile {
     ) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
         let mut copy_path = socket_path.to_owned();
         copy_path.as_mut_os_string().push(".generation");
-        let file = Self {
+        let mut file = Self {
             directories,
             file_names: list_file_names(keys, daemon_name),
+            suffixed_paths: Vec::new(),
             copy_path,
             daemon_name: daemon_name.to_owned(),
             owner: fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim())),
             stored_generation_record: None,
         };
+        file.suffixed_paths =
+            file.file_names.iter().flat_map(|name| file.list_own_files(&format!("{name}-"))).collect();
         let generation_record = file.read_generation_record();
         file.remove_files()?;
         file.remove_expired_files();
@@ -93,6 +108,16 @@ impl GenerationFile {
         self.directories.iter().flat_map(move |directory| file_names.iter().map(|name| directory.join(name)))
     }
 
+    fn iterate_all_paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.iterate_paths(&self.file_names).chain(self.suffixed_paths.iter().cloned())
+    }
+
+    fn list_own_files(&self, name_prefix: &str) -> Vec<PathBuf> {
+        let entries = self.directories.iter().flat_map(fs::read_dir).flatten().flatten();
+        let entries = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(name_prefix.as_bytes()));
+        entries.map(|entry| entry.path()).filter(|path| is_own_file(path)).collect()
+    }
+
     /// Returns the paths at which this process can create the file, in the order of preference.
     fn iterate_candidate_paths(&self) -> impl Iterator<Item = PathBuf> {
         self.iterate_paths(self.file_names.get(..1).unwrap_or_default())
@@ -101,7 +126,7 @@ impl GenerationFile {
     fn read_generation_record(&self) -> Option<GenerationRecord> {
         let text = fs::read_to_string(&self.copy_path).ok()?;
         let is_equal = |path: &PathBuf| is_own_file(path) && fs::read_to_string(path).is_ok_and(|other| other == text);
-        let path = self.iterate_paths(&self.file_names).find(is_equal)?;
+        let path = self.iterate_all_paths().find(is_equal)?;
         parse_generation_record(&text, self.owner.as_deref()?, measure_file_age(&path))
     }
 
@@ -128,7 +153,7 @@ impl GenerationFile {
 
     /// The removal comes first, because it needs neither space nor a descriptor. A missing file is always safe.
     #[cold]
-    fn write_files(&self) -> anyhow::Result<()> {
+    fn write_files(&mut self) -> anyhow::Result<()> {
         self.remove_files()?;
         if let Err(error) = self.create_files() {
             tracing::warn!(error = format!("{error:#}"), "cannot store the generation for the next process");
@@ -137,39 +162,45 @@ impl GenerationFile {
     }
 
     /// Writes the file again if it was deleted, or its write has failed. The caller still owns the socket's path.
-    pub fn restore_file(&self) {
-        if is_absent(&self.copy_path) || !self.iterate_candidate_paths().any(|path| is_own_file(&path)) {
+    pub fn restore_file(&mut self) {
+        self.suffixed_paths.retain(|path| is_own_file(path));
+        let has_file = !self.suffixed_paths.is_empty() || self.iterate_candidate_paths().any(|path| is_own_file(&path));
+        if is_absent(&self.copy_path) || !has_file {
             _ = self.create_files();
         }
     }
 
-    fn create_files(&self) -> anyhow::Result<()> {
+    fn create_files(&mut self) -> anyhow::Result<()> {
         let Some((generation_record, owner)) = self.stored_generation_record.zip(self.owner.as_ref()) else {
             return Ok(());
         };
         let Some(file_name) = self.file_names.first() else { return Ok(()) };
         let GenerationRecord { generation, position, founding_delay } = generation_record;
         let line = format!("{generation} {position} {} {owner}", founding_delay.as_millis());
-        let is_written = self.iterate_candidate_paths().any(|path| replace_file(&path, &line).is_ok());
-        anyhow::ensure!(is_written, "cannot write {file_name} in any of {:?}", self.directories);
+        let write_file = |path: PathBuf| replace_file(&path, &line).is_ok();
+        if !self.iterate_candidate_paths().chain(self.suffixed_paths.clone()).any(write_file) {
+            let path = self.iterate_candidate_paths().find_map(|path| create_suffixed_file(&path, &line).ok());
+            self.suffixed_paths
+                .push(path.with_context(|| format!("cannot write {file_name} in any of {:?}", self.directories))?);
+        }
         replace_file(&self.copy_path, &line).with_context(|| format!("cannot write {:?}", self.copy_path))
     }
 
-    fn remove_files(&self) -> anyhow::Result<()> {
+    fn remove_files(&mut self) -> anyhow::Result<()> {
         let remove_file = |path: &Path, is_harmless: fn(&Path) -> bool| {
             let result = fs::remove_file(path).or_else(|error| if is_harmless(path) { Ok(()) } else { Err(error) });
             result.with_context(|| format!("cannot remove {path:?}, which must not outlast its generation"))
         };
         // A read-only file system also refuses the removal of a file that does not exist.
         remove_file(&self.copy_path, is_absent)?;
-        self.iterate_paths(&self.file_names).try_for_each(|path| remove_file(&path, |path| !is_own_file(path)))
+        self.iterate_all_paths().try_for_each(|path| remove_file(&path, |path| !is_own_file(path)))?;
+        self.suffixed_paths.clear();
+        Ok(())
     }
 
     fn remove_expired_files(&self) {
-        for entry in self.directories.iter().flat_map(fs::read_dir).flatten().flatten() {
-            let path = entry.path();
-            let has_prefix = entry.file_name().as_encoded_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
-            if has_prefix && measure_file_age(&path) > MAX_FILE_AGE && is_own_file(&path) {
+        for path in self.list_own_files(FILE_NAME_PREFIX) {
+            if measure_file_age(&path) > MAX_FILE_AGE {
                 _ = fs::remove_file(path);
             }
         }
@@ -247,6 +278,24 @@ mod tests {
             host.open_default_file().0.store_generation_record(RECORD).unwrap();
             host.open_file("moved.sock", daemon_name, keys).0.store_generation_record(other_generation_record).unwrap();
             assert_eq!(host.open_default_file().1, expected, "name = {daemon_name}, {} keys", keys.len());
+        }
+    }
+
+    /// Bug 3215. A directory also keeps the name from root.
+    #[test]
+    fn value_is_inherited_and_invalidated_although_another_user_has_the_name() {
+        for (other_socket_name, expected) in [(None, RECORD), (Some("moved.sock"), None)] {
+            let host = Host::new();
+            let (mut file, _) = host.open_default_file();
+            fs::create_dir(file.iterate_candidate_paths().last().unwrap()).unwrap();
+            file.store_generation_record(RECORD.map(|record| GenerationRecord { generation: 1, ..record })).unwrap();
+            file.store_generation_record(RECORD).unwrap();
+            fs::remove_file(&file.copy_path).unwrap();
+            file.restore_file();
+            assert_eq!(file.list_own_files(FILE_NAME_PREFIX).len(), 1);
+            other_socket_name.map(|name| host.open_file(name, "daemon", &[KEY]));
+            assert_eq!(host.open_default_file().1, expected);
+            assert_eq!(file.list_own_files(FILE_NAME_PREFIX).len(), 0);
         }
     }
 
