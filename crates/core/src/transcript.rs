@@ -128,12 +128,17 @@ impl Environment {
     pub fn take_datagrams(&mut self) -> Vec<(usize, Vec<u8>)> {
         std::mem::take(&mut self.output.datagrams)
     }
+
+    pub fn get_evicted_clients(&self) -> &[ClientKey] {
+        &self.output.evicted_clients
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct DatagramRecorder {
     destinations: Vec<SocketAddr>,
     pub datagrams: Vec<(usize, Vec<u8>)>,
+    evicted_clients: Vec<ClientKey>,
 }
 
 impl Output for DatagramRecorder {
@@ -156,6 +161,10 @@ impl Output for DatagramRecorder {
     fn confirm_request(&mut self, _: ClientKey, _: usize) {}
 
     fn end_client(&mut self, _: ClientKey, _: NoticeReason) {}
+
+    fn evict_subscriber(&mut self, client: ClientKey, _: &str) {
+        self.evicted_clients.push(client);
+    }
 
     fn report_event(&mut self, _: Event) {}
 

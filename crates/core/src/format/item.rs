@@ -15,6 +15,7 @@ use crate::base::digest::Digest;
 use crate::format::datagram::Malformed;
 use crate::format::dynamic_settings::SettingsState;
 use crate::format::host_list::HostList;
+use crate::format::prefix_table::OwnedPrefix;
 use crate::format::readiness::Readiness;
 use crate::format::routing::GroupName;
 use crate::format::status::{Event, ReformationReason};
@@ -151,6 +152,11 @@ pub(crate) enum ClusterItem {
     TailPeers(Vec<SocketAddr>),
     /// See [`StopStep::DrainReplays`](crate::format::record::StopStep::DrainReplays).
     DrainReplays,
+    /// From protocol version 9: at least `local_count` clients of one daemon have `prefix`. It is 0 unless they are dense.
+    DensePrefix {
+        prefix: OwnedPrefix,
+        local_count: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -106,6 +106,8 @@ impl Timeouts {
     /// The growing lag at which a daemon disconnects the prefix subscribers that cause it, and the interval of its samples.
     pub const MAX_PREFIX_LAG: Timeout = Timeout::from_millis(200);
     pub const LAG_SAMPLE_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// How long the copies for dense prefixes can keep a daemon behind, before it disconnects their subscribers.
+    pub const MAX_PREFIX_BACKLOG_TIME: Timeout = Timeout::from_millis(1000);
     /// A daemon that is busy with its clients slows the senders by its lag beyond this.
     pub const MAX_BACKLOG_LAG: Timeout = Timeout::from_millis(100);
     /// The unit of a `QueueDelay`.

@@ -45,7 +45,7 @@ use export::Export;
 pub(crate) use groups::departures::DEPARTURE_STEP_INTERVAL;
 use groups::departures::Departures;
 pub(crate) use groups::fan_out::JoinRun;
-pub(crate) use groups::large_groups::{LargeGroups, WIDE_MEMBER_COUNT};
+pub(crate) use groups::large_groups::{DENSE_MEMBER_COUNT, LargeGroups, WIDE_MEMBER_COUNT};
 pub(crate) use groups::{ConnectionKey, Group};
 use groups::{Connections, GroupIndexes};
 pub use integrity::corruption::Corruption;

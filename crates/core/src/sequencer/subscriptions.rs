@@ -1,5 +1,7 @@
 //! Prefix subscriptions, and the records that add all targets of a SUBSCRIBE at one position.
 
+mod dense_prefixes;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -15,6 +17,7 @@ use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::item::CONNECTION_ITEM;
 use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
 use crate::format::routing::Route;
+use dense_prefixes::DensePrefixes;
 
 /// Bounds the size of a snapshot.
 const MAX_SUBSCRIPTION_COUNT: usize = 65_536;
@@ -48,6 +51,7 @@ struct SubscriptionIndex {
     subscription_count: usize,
     /// The wrapping sum of [`hash_subscription`].
     checksum: u64,
+    dense_prefixes: DensePrefixes,
 }
 
 /// Builds each set at once, which takes a fraction of the comparisons of single insertions.
@@ -67,9 +71,10 @@ impl SubscriptionIndex {
     fn insert_subscription(&mut self, key @ (slot, _): ConnectionKey, prefix: &OwnedPrefix) {
         self.subscription_count += 1;
         self.checksum = self.checksum.wrapping_add(hash_subscription(key, prefix));
-        self.table.update_value(prefix, |subscribers| {
-            *subscribers.connection_counts.entry(slot).or_default() += 1;
-            subscribers.daemons.insert(slot);
+        self.table.update_value(prefix, |Subscribers { daemons, connection_counts }| {
+            *connection_counts.entry(slot).or_default() += 1;
+            self.dense_prefixes.update_count(prefix, connection_counts, connection_counts[&slot]);
+            daemons.insert(slot);
             true
         });
     }
@@ -79,6 +84,7 @@ impl SubscriptionIndex {
         self.checksum = self.checksum.wrapping_sub(hash_subscription(key, prefix));
         self.table.update_value(prefix, |Subscribers { daemons, connection_counts }| {
             *connection_counts.get_mut(&slot).expect("the table has each subscription") -= 1;
+            self.dense_prefixes.update_count(prefix, connection_counts, connection_counts[&slot] + 1);
             if connection_counts[&slot] == 0 {
                 connection_counts.remove(&slot);
                 *daemons = connection_counts.keys().copied().collect();
@@ -146,6 +152,7 @@ impl Sequencer {
                 return Some(key);
             }
             prefixes.iter().for_each(|prefix| index.insert_subscription(key, prefix));
+            index.dense_prefixes.changed_prefixes.clear();
         }
         None
     }
@@ -183,6 +190,7 @@ impl Sequencer {
                 self.unsubscribe_prefix(key, prefix);
             }
         }
+        self.announce_changed_prefixes();
         Ok(is_request)
     }
 
@@ -218,6 +226,7 @@ impl Sequencer {
             let prefixes = prefixes_by_connection.remove(&key).into_iter().flatten();
             prefixes.for_each(|prefix| index.remove_subscription(key, &prefix));
         }
+        self.announce_changed_prefixes();
         self.record_outcomes(keys);
     }
 

@@ -48,6 +48,7 @@ mod open_bugs;
 mod quorum_lease;
 mod random_delays;
 mod record_forwarding;
+mod repeated_joins;
 mod replicas;
 mod ring_handover;
 mod ring_loss;

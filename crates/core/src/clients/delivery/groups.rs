@@ -9,7 +9,7 @@ use ordercast_wire::lease::is_election_group;
 use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
-use super::prefix_load::PrefixLoad;
+use super::prefix_load::{PrefixLoad, are_subscribers_dense};
 use super::state_views::StateViews;
 use super::{BYTES_PER_WORK_UNIT, MAX_PREFETCH_COUNT};
 use crate::base::member_list::{MemberList, locate_members};
@@ -185,8 +185,12 @@ impl Groups {
     ) -> Result<usize, Malformed> {
         let route = Route::decode(frame.get(MESSAGE_BODY_OFFSET..).ok_or(Malformed)?)?;
         let mut selected = SmallVec::new();
-        if !self.select_recipients(clients, route, &mut selected) {
-            self.prefix_load.record_message(&selected, frame.len());
+        match self.select_recipients(clients, route, &mut selected) {
+            None => self.prefix_load.record_message(&selected, frame.len()),
+            Some(member_count) if are_subscribers_dense(selected.len(), member_count) => {
+                self.record_dense_message(route, frame.len())
+            }
+            Some(_) => {}
         }
         selected.iter().for_each(|&client| clients.subscribers.deliver_event(output, client, frame));
         if confirms_request && clients.is_local(route.sender_id) {
@@ -199,23 +203,43 @@ impl Groups {
         Ok(selected.len())
     }
 
-    /// Fills the empty `selected` with the clients that a message is for, and counts the message. Returns whether this
-    /// daemon would get it without a prefix.
+    /// Attributes a message that also has members here to its prefix subscribers.
+    fn record_dense_message(&mut self, route: Route, byte_count: usize) {
+        let mut subscribers = SmallVec::new();
+        if self.prefix_load.has_sample() {
+            route.iterate_names().for_each(|name| _ = self.select_subscribers(name, route.sender_id, &mut subscribers));
+            subscribers.sort_unstable();
+            subscribers.dedup();
+        }
+        self.prefix_load.record_dense_message(&subscribers, byte_count);
+    }
+
+    /// Adds the clients with a prefix of the group `name` to `selected`, and returns the number of those prefixes.
+    #[inline]
+    fn select_subscribers(&self, name: &[u8], sender_id: u64, selected: &mut SmallVec<[ClientKey; 32]>) -> usize {
+        let mut prefix_count = 0;
+        if !self.subscribers.is_empty() && !is_election_group(name) {
+            self.subscribers.for_each_match(name, |recipients| {
+                selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(sender_id)));
+                prefix_count += 1;
+            });
+        }
+        prefix_count
+    }
+
+    /// Fills the empty `selected` with the clients that a message is for, and counts the message. Returns an upper bound of
+    /// its recipients without the prefixes, or `None` if this daemon gets it only for those.
     #[inline]
     pub(super) fn select_recipients(
         &mut self,
         clients: &mut ClientTable,
         route: Route,
         selected: &mut SmallVec<[ClientKey; 32]>,
-    ) -> bool {
-        let (mut source_count, mut is_addressed) = (0, false);
+    ) -> Option<usize> {
+        let (mut source_count, mut member_count) = (0, None);
         for name in route.iterate_names() {
-            if !self.subscribers.is_empty() && !is_election_group(name) {
-                self.subscribers.for_each_match(name, |recipients| {
-                    selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
-                    source_count += 1;
-                });
-            }
+            source_count += self.select_subscribers(name, route.sender_id, selected);
+            let previous_count = selected.len();
             if let Some(group) = self.groups.find_group_mut(name) {
                 group.message_count += 1;
                 if let Some(traffic) = &mut clients.traffic {
@@ -228,13 +252,14 @@ impl Groups {
             } else {
                 continue;
             }
-            (source_count, is_addressed) = (source_count + 1, true);
+            source_count += 1;
+            *member_count.get_or_insert(0) += selected.len() - previous_count;
         }
         if source_count > 1 {
             selected.sort_unstable();
             selected.dedup();
         }
-        is_addressed
+        member_count
     }
 
     /// Applies and delivers the view of a join or a removal, and returns the number of recipients.

@@ -28,6 +28,7 @@ use crate::format::item::{
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::format::messages::safe_offer::{SafeOffer, SafeReceipt};
+use crate::format::prefix_table::PrefixTable;
 use crate::format::readiness::Readiness;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::restore_detection::Watermark;
@@ -125,6 +126,8 @@ pub(crate) struct Delivery {
     /// The longest lease of an election that the cluster allows.
     pub max_lease: std::time::Duration,
     pub large_groups: LargeGroups,
+    /// The `local_count` of each [`ClusterItem::DensePrefix`].
+    pub dense_prefixes: PrefixTable<u32>,
     safe_payloads: SafePayloads,
     /// See [`ClusterItem::TailPeers`].
     tail_peers: Vec<SocketAddr>,
@@ -290,6 +293,8 @@ impl Delivery {
         if self.backlog_since.is_none() && !has_copy_backlog {
             self.bulk_share = BulkShare::default();
         }
+        // A suspended daemon has the backlog of its absence.
+        self.groups.prefix_load.record_backlog(context, self.backlog_since.is_some() && !self.is_suspended);
         self.groups.prefix_load.evict_subscribers(context, uplink.is_falling_behind);
         // Without followers, a ring member receives every message whatever its prefixes.
         let has_full_log = is_uplink_local && self.followers.is_empty();
@@ -451,6 +456,10 @@ impl Delivery {
                 self.has_seen_quorum |= self.has_quorum() && self.founding_deadline.is_none();
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
+            ClusterItem::DensePrefix { prefix, local_count } => self.dense_prefixes.update_value(&prefix, |count| {
+                *count = local_count;
+                local_count > 0
+            }),
             ClusterItem::Elections { highest_token, max_lease } => {
                 clients.highest_token = clients.highest_token.max(highest_token);
                 context.output.record_fencing_token(clients.highest_token);

@@ -3,7 +3,10 @@
 //! One prefix can select all of the cluster's messages. Backpressure would then limit every sender to this host's capacity.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use crate::format::timeouts::Timeouts;
+use crate::sequencer::DENSE_MEMBER_COUNT;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
@@ -11,15 +14,31 @@ use crate::{ClientKey, Time};
 const MIN_EXCESS_WORK: usize = 8 << 10;
 /// The messages that a daemon takes while it falls behind, before it selects their subscribers.
 const SAMPLE_BYTES: usize = 128 << 10;
+/// A sample also ends at this many deliveries, which take a few tens of milliseconds.
+const SAMPLE_DELIVERY_COUNT: usize = 128 << 10;
+/// The senders of a dense group are slowed for its members. That also covers up to this many subscribers for each.
+const MAX_SUBSCRIBERS_PER_MEMBER: usize = 8;
 const EXCEEDED_LIMIT: &str = "the rate at which this host can receive the messages of its prefixes";
+
+/// Whether prefix subscribers cause the work of a message with `recipient_count` local recipients, of which at most
+/// `member_count` get it without a prefix.
+#[inline]
+pub(super) fn are_subscribers_dense(recipient_count: usize, member_count: usize) -> bool {
+    let min_count =
+        if member_count < DENSE_MEMBER_COUNT { DENSE_MEMBER_COUNT } else { MAX_SUBSCRIBERS_PER_MEMBER * member_count };
+    recipient_count >= member_count + min_count
+}
 
 #[derive(Default)]
 pub(super) struct PrefixLoad {
     /// The recent work for prefixes less that of the other items. It has bounds, so that a change soon counts.
     excess_work: usize,
-    /// Whether the present item is a message that no member or direct recipient on this daemon needs.
+    /// Whether the present item is a message that only subscribers on this daemon need, or whose subscribers are dense.
     is_item_for_prefixes: bool,
-    /// Present while the stream falls behind.
+    /// The part of the present delivery backlog in which the prefixes were dominant, up to `polled_at`.
+    backlog_time: Duration,
+    polled_at: Time,
+    /// Present while the stream falls behind, or `backlog_time` exceeds its limit.
     sample: Option<Sample>,
     pub evicted_at: Option<Time>,
 }
@@ -31,6 +50,29 @@ struct Sample {
     /// The part of that for open connections. The rest is for subscriptions that have ended.
     delivered_bytes: usize,
     bytes_by_client: BTreeMap<ClientKey, usize>,
+    delivery_count: usize,
+    /// The part of that in messages with dense subscribers.
+    dense_delivery_count: usize,
+}
+
+impl Sample {
+    fn add_message(&mut self, subscribers: &[ClientKey], byte_count: usize) {
+        self.total_bytes += byte_count;
+        self.delivered_bytes += if subscribers.is_empty() { 0 } else { byte_count };
+        self.delivery_count += subscribers.len();
+        self.dense_delivery_count += if subscribers.len() >= DENSE_MEMBER_COUNT { subscribers.len() } else { 0 };
+        subscribers.iter().for_each(|&client| *self.bytes_by_client.entry(client).or_default() += byte_count);
+    }
+
+    fn is_complete(&self) -> bool {
+        self.total_bytes >= SAMPLE_BYTES || self.delivery_count >= SAMPLE_DELIVERY_COUNT
+    }
+
+    /// Unless the stream `is_falling_behind`, only the copies for dense subscribers count.
+    fn shows_overload(&self, is_falling_behind: bool) -> bool {
+        2 * self.delivered_bytes >= self.total_bytes
+            && (is_falling_behind || 2 * self.dense_delivery_count > self.delivery_count)
+    }
 }
 
 impl PrefixLoad {
@@ -39,9 +81,28 @@ impl PrefixLoad {
     pub fn record_message(&mut self, subscribers: &[ClientKey], byte_count: usize) {
         self.is_item_for_prefixes = !subscribers.is_empty() || self.is_dominant();
         if let Some(sample) = &mut self.sample {
-            sample.total_bytes += byte_count;
-            sample.delivered_bytes += if subscribers.is_empty() { 0 } else { byte_count };
-            subscribers.iter().for_each(|&client| *sample.bytes_by_client.entry(client).or_default() += byte_count);
+            sample.add_message(subscribers, byte_count);
+        }
+    }
+
+    /// The present item is a message for which [`are_subscribers_dense`] holds. Only a sample needs its `subscribers`.
+    pub fn record_dense_message(&mut self, subscribers: &[ClientKey], byte_count: usize) {
+        self.record_message(subscribers, byte_count);
+        self.is_item_for_prefixes = true;
+    }
+
+    pub fn has_sample(&self) -> bool {
+        self.sample.is_some()
+    }
+
+    /// Follows each poll. A pause of the process counts like one interval.
+    #[inline]
+    pub fn record_backlog(&mut self, context: &Context, has_backlog: bool) {
+        let elapsed_time = context.now - std::mem::replace(&mut self.polled_at, context.now);
+        if !has_backlog {
+            self.backlog_time = Duration::ZERO;
+        } else if self.is_dominant() {
+            self.backlog_time += elapsed_time.min(context.get_duration(Timeouts::LAG_SAMPLE_INTERVAL));
         }
     }
 
@@ -63,28 +124,84 @@ impl PrefixLoad {
         self.sample = None;
     }
 
-    /// Disconnects the subscribers with the most bytes, once a sample shows that the stream `is_falling_behind` for them.
+    /// Disconnects the subscribers with the most bytes, once a sample shows that the stream `is_falling_behind` for them,
+    /// or that their copies have caused a long backlog. A short burst can do that, and a ring member gets no such report.
     #[inline]
     pub fn evict_subscribers(&mut self, context: &mut Context, is_falling_behind: bool) {
-        if !is_falling_behind || !self.is_dominant() {
+        let is_backlog_long = || self.backlog_time > context.get_duration(Timeouts::MAX_PREFIX_BACKLOG_TIME);
+        if !self.is_dominant() || !(is_falling_behind || is_backlog_long()) {
             self.sample = None;
-        } else if self.sample.get_or_insert_default().total_bytes >= SAMPLE_BYTES
-            && let Some(sample) = self.sample.take().filter(|sample| 2 * sample.delivered_bytes >= sample.total_bytes)
+        } else if self.sample.get_or_insert_default().is_complete()
+            && let Some(sample) = self.sample.take().filter(|sample| sample.shows_overload(is_falling_behind))
         {
             let max_bytes = sample.bytes_by_client.values().copied().max().unwrap_or(0);
             let evicted = sample.bytes_by_client.into_iter().filter(|&(_, byte_count)| 2 * byte_count >= max_bytes);
             evicted.for_each(|(client, _)| context.output.evict_subscriber(client, EXCEEDED_LIMIT));
-            self.evicted_at = Some(context.now);
+            (self.evicted_at, self.backlog_time) = (Some(context.now), Duration::ZERO);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use ordercast_wire::event::{MESSAGE_FRAME, Member};
+    use ordercast_wire::reader::write_name;
     use ordercast_wire::subscription::Prefix;
 
     use super::super::groups::Groups;
+    use super::super::safe_payloads::write_event;
     use super::*;
+    use crate::clients::submission::ClientTable;
+    use crate::transcript::Environment;
+
+    /// Delivers messages to client 0 by its address, and to the next `subscriber_count` clients by a prefix. The daemon has
+    /// a backlog for each of `backlog_times_ms`, and gets no report of its upstream. Returns the evicted clients.
+    fn list_evicted_clients(subscriber_count: usize, backlog_times_ms: &[u64]) -> BTreeSet<ClientKey> {
+        let (mut environment, mut clients, mut groups) =
+            (Environment::default(), ClientTable::new(1, 1), Groups::default());
+        for client in 0..=subscriber_count {
+            let connection_id =
+                clients.connect_client(&environment.config, client, &format!("c{client}"), true).unwrap();
+            let prefix = if client == 0 { "other/" } else { "region/" };
+            groups.add_subscription(&clients, connection_id, &Prefix { prefix, shard_index: 0, shard_count: 1 }.into());
+        }
+        let (mut body, mut frame) = (Vec::new(), Vec::new());
+        Member { connection_id: 0, is_suspended: false, name: "sender@other" }.write(&mut body);
+        body.extend([0, 2]);
+        write_name(&mut body, "region/1");
+        write_name(
+            &mut body,
+            &Member { connection_id: 1, is_suspended: false, name: "c0@daemon" }.format_direct_address(),
+        );
+        body.extend([0; 200]);
+        write_event(MESSAGE_FRAME, 1, &body, &mut frame);
+        for has_backlog in backlog_times_ms.iter().flat_map(|&time_ms| (0..time_ms).rev().map(|rest_ms| rest_ms > 0)) {
+            environment.now = environment.now + Duration::from_millis(1);
+            let mut context = environment.create_context();
+            for _ in 0..10 {
+                let recipient_count = groups.deliver_message(context.output, &mut clients, &frame, false).ok().unwrap();
+                assert_eq!(recipient_count, subscriber_count + 1);
+                groups.prefix_load.record_item(recipient_count);
+            }
+            groups.prefix_load.record_backlog(&context, has_backlog);
+            groups.prefix_load.evict_subscribers(&mut context, false);
+        }
+        environment.get_evicted_clients().iter().copied().collect()
+    }
+
+    /// Bug 3006.
+    #[test]
+    fn long_backlog_evicts_dense_subscribers_but_no_other_recipient_of_their_messages() {
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, &[1200]), BTreeSet::from_iter(1..=DENSE_MEMBER_COUNT));
+    }
+
+    #[test]
+    fn few_subscribers_or_short_backlogs_cause_no_eviction() {
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT - 1, &[2000]), BTreeSet::new());
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, &[900; 3]), BTreeSet::new());
+    }
 
     /// The client can close afterwards, and the caller must get no key of a closed connection.
     #[test]

@@ -20,6 +20,7 @@ use super::fair_share::{SendBufferUsage, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use super::pending_changes::PendingChanges;
+use super::prefix_pacer::{PrefixPacer, estimate_prefix_time_us};
 use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
@@ -69,10 +70,14 @@ struct RequestHeader {
     change_count: u16,
     /// Those of them that count toward the [`ChangeWindow`].
     limited_count: u16,
+    /// Its part of [`ClientTable::pending_join_count`].
+    new_join_count: u16,
     cost_bytes: u32,
     charge: Option<Charge>,
     /// See [`estimate_work`].
     work: u32,
+    /// See [`estimate_prefix_time_us`].
+    prefix_time_us: u32,
     /// [`ClientTable::caller_time`] at the submission.
     submitted_at: Time,
 }
@@ -89,9 +94,11 @@ impl RequestHeader {
             is_partial: false,
             change_count,
             limited_count,
+            new_join_count: 0,
             cost_bytes,
             charge: None,
             work: 0,
+            prefix_time_us: 0,
             submitted_at,
         }
     }
@@ -118,7 +125,8 @@ pub(crate) struct Connection {
     /// The later ones, each with the rest of its body. The first waits for a replay, `work_window` or its group's window.
     held: VecDeque<(RequestHeader, Box<[u8]>)>,
     work_window: WorkWindow,
-    /// Present while the first of `held` waits for `work_window`.
+    prefix_pacer: PrefixPacer,
+    /// Present while the first of `held` waits for `work_window` or `prefix_pacer`.
     paced_until: Option<Time>,
     name: Box<str>,
     /// Present while it has unordered joins or leaves.
@@ -194,7 +202,8 @@ impl Connection {
             self.paced_until = None;
             return false;
         }
-        self.paced_until = self.work_window.find_admission_time(windows.now, header.work);
+        self.paced_until = (self.work_window.find_admission_time(windows.now, header.work))
+            .max(self.prefix_pacer.find_admission_time(windows.now, header.prefix_time_us));
         if let Some(time) = self.paced_until {
             windows.paced_connections.insert((time, connection_id));
         }
@@ -204,6 +213,7 @@ impl Connection {
         if is_admitted {
             windows.changes.add_changes(header.limited_count.into());
             self.work_window.add_request(windows.now, header.work);
+            self.prefix_pacer.add_request(windows.now, header.prefix_time_us);
         }
         is_admitted
     }
@@ -391,6 +401,7 @@ impl ClientTable {
             submitted: VecDeque::new(),
             held: VecDeque::new(),
             work_window: WorkWindow::default(),
+            prefix_pacer: PrefixPacer::default(),
             paced_until: None,
             name: name.into(),
             changes: None,
@@ -427,6 +438,7 @@ impl ClientTable {
             return Ok(());
         };
         let connection = self.connections.get_mut(&connection_id).expect("ids_by_client lists existing connections");
+        let mut is_new_join = false;
         let (record_type, group, content) = match request {
             Request::Send(content) => {
                 if let Some(traffic) = &mut self.traffic {
@@ -439,12 +451,11 @@ impl ClientTable {
                     return Err(JoinError::InvalidGroupName);
                 }
                 let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
-                if membership_count + self.pending_join_count >= config.tuning.max_membership_count
-                    && !connection.is_joined(connection_id, group, delivery)
-                {
+                is_new_join = !connection.is_joined(connection_id, group, delivery);
+                if is_new_join && membership_count + self.pending_join_count >= config.tuning.max_membership_count {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
-                self.pending_join_count += 1;
+                self.pending_join_count += usize::from(is_new_join);
                 connection.has_joined = true;
                 (RecordType::Join, Some(group), group.as_bytes())
             }
@@ -464,9 +475,12 @@ impl ClientTable {
         let large_groups = delivery.map(|delivery| &delivery.large_groups);
         let change_count = connection.changes.as_ref().map_or(0, |changes| changes.count_changes());
         let charge = self.windows.groups.compute_charge(request, connection_id, change_count, large_groups);
-        let work = match (request, delivery) {
-            (Request::Send(content), Some(delivery)) => estimate_work(content, delivery, config.settings.commit_copies),
-            _ => 0,
+        let (work, prefix_time_us) = match (request, delivery) {
+            (Request::Send(content), Some(delivery)) => (
+                estimate_work(content, delivery, config.settings.commit_copies),
+                estimate_prefix_time_us(content, &delivery.dense_prefixes),
+            ),
+            _ => (0, 0),
         };
         if let Some(group) = group {
             connection.changes.get_or_insert_default().add_change(group, record_type == RecordType::Join);
@@ -476,8 +490,10 @@ impl ClientTable {
             is_safe: record_type == RecordType::Message
                 && matches!(request, Request::Send(content) if content.service == Service::Safe),
             change_count: group.is_some().into(),
+            new_join_count: is_new_join.into(),
             charge,
             work,
+            prefix_time_us,
             ..RequestHeader::new(record_type, request.get_cost_bytes(), self.caller_time)
         };
         connection.queue_request(&mut self.origin, &mut self.windows, connection_id, header, parts);
@@ -654,9 +670,7 @@ impl ClientTable {
             connection.changes.take_if(|changes| changes.count_changes() == 0);
         }
         connection.is_established |= request.cost_bytes > 0 && connection.changes.is_none();
-        if request.record_type != RecordType::Leave {
-            self.pending_join_count -= usize::from(request.change_count);
-        }
+        self.pending_join_count -= usize::from(request.new_join_count);
         assert!(self.pending_join_count == 0 || self.pending_request_count > 0);
         assert!(self.sender_count <= self.pending_request_count);
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);

@@ -7,6 +7,7 @@ mod fair_share;
 mod group_windows;
 mod origin;
 mod pending_changes;
+mod prefix_pacer;
 mod send_buffer_limit;
 mod work_window;
 

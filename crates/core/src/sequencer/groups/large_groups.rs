@@ -10,7 +10,7 @@ use crate::format::routing::GroupName;
 use crate::sequencer::Sequencer;
 
 /// From this many members on one daemon, a group's events take longer to deliver than to order.
-pub(in crate::sequencer) const DENSE_MEMBER_COUNT: usize = 32;
+pub(crate) const DENSE_MEMBER_COUNT: usize = 32;
 /// From this many members on all daemons, a group is large even if it is not dense.
 pub(crate) const WIDE_MEMBER_COUNT: usize = 64;
 

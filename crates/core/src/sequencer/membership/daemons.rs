@@ -239,6 +239,7 @@ impl Sequencer {
             self.emit_cluster_item(self.describe_followers(), Some(slot));
         }
         self.send_large_groups(slot);
+        self.send_dense_prefixes(Some(slot));
         self.repeat_send_delays(slot);
         self.resend_safe_payloads(slot);
         self.record_tail_vote(slot);

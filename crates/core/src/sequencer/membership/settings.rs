@@ -124,6 +124,7 @@ impl Sequencer {
         self.settings.changed_position = self.position;
         if previous_version != state.current.protocol_version {
             self.send_tail_peers(None);
+            self.send_dense_prefixes(None);
         }
     }
 }

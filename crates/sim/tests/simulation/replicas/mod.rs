@@ -2,6 +2,7 @@
 
 mod backups;
 mod corrupt_payloads;
+mod dense_prefixes;
 mod fetches;
 mod followers;
 mod former_roles;

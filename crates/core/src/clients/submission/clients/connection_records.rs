@@ -238,7 +238,7 @@ impl ClientTable {
         }
         let (mut accepted_targets, mut refusals) = (Vec::new(), Vec::new());
         let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
-        let (mut seen_targets, mut prefix_count) = (HashSet::new(), 0);
+        let (mut seen_targets, mut new_joins, mut prefix_count) = (HashSet::new(), HashSet::new(), 0);
         for &target in targets.iter().filter(|&&target| seen_targets.insert(target)) {
             let is_at_limit = membership_count + self.pending_join_count >= config.tuning.max_membership_count;
             match target {
@@ -246,7 +246,10 @@ impl ClientTable {
                     refusals.push((target, JoinRefusal::InvalidGroupName))
                 }
                 Target::Group(group) if !is_at_limit || connection.is_joined(connection_id, group, delivery) => {
-                    self.pending_join_count += 1;
+                    if !connection.is_joined(connection_id, group, delivery) {
+                        self.pending_join_count += 1;
+                        new_joins.insert(target);
+                    }
                     connection.changes.get_or_insert_default().add_change(group, true);
                     accepted_targets.push(target);
                 }
@@ -285,6 +288,7 @@ impl ClientTable {
             remaining_bytes -= part_bytes;
             let header = RequestHeader {
                 change_count: group_count as u16,
+                new_join_count: chunk.iter().filter(|&target| new_joins.contains(target)).count() as u16,
                 awaits_replay,
                 is_partial: !is_last_record,
                 charge: self.windows.groups.compute_subscription_charge(chunk.len()),
