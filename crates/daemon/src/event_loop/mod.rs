@@ -12,6 +12,7 @@ mod diagnosis;
 mod election_file;
 mod generation_file;
 mod group_listing;
+mod iteration_meter;
 mod lease_file;
 mod limit_file;
 mod maintenance;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+pub(crate) use control::CallQueue;
 pub use control::Controller;
 use ordercast_core::status::{Role, State};
 use ordercast_core::{InputDeferral, Node, Time};
@@ -38,11 +40,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::accepted_file::AcceptedFile;
-use self::control::CallQueue;
 use self::crash_marker::CrashMarker;
 use self::election_file::ElectionFile;
 use self::generation_file::GenerationFile;
 use self::group_listing::GroupListings;
+use self::iteration_meter::IterationMeter;
 use self::lease_file::LeaseFile;
 use self::maintenance::Maintenance;
 use self::output::NodeOutput;
@@ -219,10 +221,12 @@ impl EventLoop {
     /// Runs until a graceful stop has ended, or until [`Self::abort_loop`]. Fails if the stop has discarded requests.
     pub fn run_until_stopped(mut self) -> anyhow::Result<()> {
         scheduling::lower_timer_slack();
+        let mut iteration_meter = IterationMeter::default();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
             self.generation_file.store_generation_record(self.node.get_presence())?;
             self.version_file.store_version(self.node.get_last_protocol_version());
+            iteration_meter.end_iteration();
         }
         self.clients.log_disconnects();
         self.token_file.restore_file();

@@ -10,18 +10,22 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 
 use super::prometheus;
+use super::shared_query::SharedQuery;
 use crate::admin::{Metrics, State};
 use crate::config::Config;
 use crate::event_loop::{Controller, EventLoop};
 
 /// Beyond this many connections, the oldest can no longer wait for its request. Idle ones thus block no other.
-const MAX_WAITING_COUNT: usize = 16;
+const MAX_WAITING_COUNT: usize = 128;
+/// Further connections wait in the listener's backlog.
 const MAX_THREAD_COUNT: usize = 256;
+const MAX_BACKLOG_COUNT: i32 = 4096;
 const MAX_REQUEST_BYTES: usize = 8192;
 const MAX_HEADER_COUNT: usize = 64;
 /// For reading the whole request, for the event loop's answer, and for writing the response.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+const THREAD_LIMIT_BACKOFF: Duration = Duration::from_millis(1);
 const TEXT_TYPE: &str = "text/plain; charset=utf-8";
 
 /// Returns `None` if the endpoints are off, or if another daemon on this machine has the default address.
@@ -41,6 +45,7 @@ pub struct HttpServer(Arc<TcpListener>);
 
 impl HttpServer {
     pub fn start_server(listener: TcpListener, controller: Controller) -> io::Result<Self> {
+        socket2::SockRef::from(&listener).listen(MAX_BACKLOG_COUNT)?;
         let listener = Arc::new(listener);
         let server = Self(Arc::clone(&listener));
         thread::Builder::new().name("http".to_owned()).spawn(move || accept_connections(&listener, controller))?;
@@ -55,11 +60,40 @@ impl Drop for HttpServer {
     }
 }
 
+/// What `/healthz` reports.
+#[derive(Clone)]
+struct Health {
+    state: State,
+    faults: String,
+    missing_spare: Option<String>,
+    refusals: String,
+}
+
+impl Health {
+    fn from_event_loop(event_loop: &mut EventLoop) -> Self {
+        Self {
+            state: event_loop.get_state(),
+            faults: event_loop.describe_faults(),
+            missing_spare: describe_missing_spare(&event_loop.get_metrics()),
+            refusals: event_loop.describe_refusals(),
+        }
+    }
+}
+
+struct Queries {
+    controller: Controller,
+    metrics: SharedQuery<String>,
+    health: SharedQuery<Health>,
+}
+
 fn accept_connections(listener: &TcpListener, controller: Controller) {
     // Each connection's thread holds one reference.
-    let controller = Arc::new(controller);
+    let queries = Arc::new(Queries { controller, metrics: SharedQuery::default(), health: SharedQuery::default() });
     let mut streams = VecDeque::<Weak<TcpStream>>::new();
     loop {
+        while Arc::strong_count(&queries) > MAX_THREAD_COUNT {
+            thread::sleep(THREAD_LIMIT_BACKOFF);
+        }
         let result = listener.accept().and_then(|(stream, _)| {
             streams.retain(|stream| stream.strong_count() > 0);
             if streams.len() >= MAX_WAITING_COUNT
@@ -68,11 +102,9 @@ fn accept_connections(listener: &TcpListener, controller: Controller) {
                 // A request that has arrived is still read and answered.
                 _ = oldest.shutdown(Shutdown::Read);
             }
-            if Arc::strong_count(&controller) <= MAX_THREAD_COUNT {
-                let (stream, controller) = (Arc::new(stream), Arc::clone(&controller));
-                streams.push_back(Arc::downgrade(&stream));
-                thread::Builder::new().spawn(move || serve_connection(&stream, &controller))?;
-            }
+            let (stream, queries) = (Arc::new(stream), Arc::clone(&queries));
+            streams.push_back(Arc::downgrade(&stream));
+            thread::Builder::new().spawn(move || serve_connection(&stream, &queries))?;
             Ok(())
         });
         match result {
@@ -86,11 +118,11 @@ fn accept_connections(listener: &TcpListener, controller: Controller) {
     }
 }
 
-fn serve_connection(mut stream: &TcpStream, controller: &Controller) -> io::Result<()> {
+fn serve_connection(mut stream: &TcpStream, queries: &Queries) -> io::Result<()> {
     let request = read_request(stream)?;
     let (status, content_type, body) = match &request {
         None => ("400 Bad Request", TEXT_TYPE, "invalid or oversized HTTP request\n".to_owned()),
-        Some((method, target)) => build_response(method, target, controller)
+        Some((method, target)) => build_response(method, target, queries)
             .unwrap_or_else(|error| ("503 Service Unavailable", TEXT_TYPE, format!("{error}\n"))),
     };
     let head = format!(
@@ -98,6 +130,8 @@ fn serve_connection(mut stream: &TcpStream, controller: &Controller) -> io::Resu
         body.len()
     );
     let has_body = request.is_none_or(|(method, _)| method != "HEAD");
+    // A response that fits the buffer keeps no thread for a client that does not read.
+    socket2::SockRef::from(stream).set_send_buffer_size(head.len() + 2 * body.len())?;
     stream.set_write_timeout(Some(TIMEOUT))?;
     stream.write_all(if has_body { head + &body } else { head }.as_bytes())
 }
@@ -138,25 +172,57 @@ fn describe_missing_spare(metrics: &Metrics) -> Option<String> {
 fn build_response(
     method: &str,
     target: &str,
-    controller: &Controller,
-) -> anyhow::Result<(&'static str, &'static str, String)> {
+    queries: &Queries,
+) -> Result<(&'static str, &'static str, String), String> {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let (Queries { controller, metrics, health }, now) = (queries, Instant::now());
     Ok(match (method, path) {
         ("GET" | "HEAD", "/metrics") => {
-            let metrics = controller.call_function(TIMEOUT, EventLoop::get_metrics)?;
-            ("200 OK", prometheus::CONTENT_TYPE, prometheus::format_metrics(metrics))
+            let call = || Ok(prometheus::format_metrics(controller.call_function(TIMEOUT, EventLoop::get_metrics)?));
+            ("200 OK", prometheus::CONTENT_TYPE, metrics.get_result(now, call)?)
         }
         ("GET" | "HEAD", "/healthz") => {
-            let state = controller.call_function(TIMEOUT, |event_loop| event_loop.get_state())?;
-            let mut faults = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_faults())?;
+            let Health { state, mut faults, missing_spare, refusals } =
+                health.get_result(now, || controller.call_function(TIMEOUT, Health::from_event_loop))?;
             if query.split('&').any(|parameter| parameter == "spare_host") {
-                faults.extend(describe_missing_spare(&controller.call_function(TIMEOUT, EventLoop::get_metrics)?));
+                faults.extend(missing_spare);
             }
             let status = if state == State::Active && faults.is_empty() { "200 OK" } else { "503 Service Unavailable" };
-            let refusals = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_refusals())?;
-            (status, TEXT_TYPE, format!("{}\n{faults}{refusals}", serde_json::to_string(&state)?.trim_matches('"')))
+            let state = serde_json::to_string(&state).map_err(|error| error.to_string())?;
+            (status, TEXT_TYPE, format!("{}\n{faults}{refusals}", state.trim_matches('"')))
         }
         ("GET" | "HEAD", _) => ("404 Not Found", TEXT_TYPE, "the paths are /metrics and /healthz\n".to_owned()),
         _ => ("405 Method Not Allowed", TEXT_TYPE, "the methods are GET and HEAD\n".to_owned()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::event_loop::CallQueue;
+
+    /// Bug 3210. The test replaces the event loop, and drops each call, so that every answer is 503.
+    #[test]
+    fn burst_of_requests_queues_one_call_at_a_time_and_loses_no_connection() {
+        let (queue, listener) = (CallQueue::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap();
+        let _server = HttpServer::start_server(listener, queue.get_controller()).unwrap();
+        let send_request = |_| {
+            let mut stream = TcpStream::connect(address).unwrap();
+            stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+            stream
+        };
+        let start = Instant::now();
+        let streams = Vec::from_iter((0..MAX_THREAD_COUNT + 16).map(send_request));
+        let reader = thread::spawn(|| Vec::from_iter(streams.into_iter().map(io::read_to_string)));
+        while !reader.is_finished() {
+            // A call stays queued after its timeout.
+            let call_count = queue.take_calls().len();
+            assert!(call_count <= 1 + start.elapsed().div_duration_f64(TIMEOUT) as usize, "call_count = {call_count}");
+            thread::sleep(Duration::from_millis(1));
+        }
+        for response in reader.join().unwrap() {
+            assert!(response.unwrap().starts_with("HTTP/1.1 503"));
+        }
+    }
 }

@@ -5,6 +5,7 @@ mod history;
 mod http;
 mod path;
 mod prometheus;
+mod shared_query;
 
 pub use activity::{Activity, ClientBaseline, ClientRates};
 pub use history::History;
