@@ -8,7 +8,8 @@
 
 **Fix.** A view is part of a catch-up if its cause is `suspended`, `resumed`, `daemon_stopped` or `daemon_failed`. That also covers the clients of other daemons, which had no exemption for any of these.
 
-**Limit.** The views of a client's own joins, leaves and disconnect count against its peers' limits, as a burst of its sends does.
+**Second fix.** The views of a client's joins, leaves and disconnect counted against its peers' limits. The largest burst of any views is now [excused](excused-bytes.md), so a reader that is slower than steady joins still goes.
+`views_of_one_exit_do_not_overflow` fails without that. The messages that arrive while a reader works through such views count against its limit.
 
 **Cost.** Each delivery checks the frame's type, and decodes a view's header. Such a view restarts the 5 s of a reader above its limit, within the bound of [1080](bug-1080-reported-delay-keeps-slow-reader.md).
 

@@ -16,6 +16,8 @@
 
 **Cost.** Each copy of deferred frames checks the rule. As in 0.2.0, a delay that is never reported, under 0.5 s and without a suspension, counts against a reader if its burst exceeds the limit and 1 MiB.
 
-**Limit.** After a known delay or a daemon's change of state, only the allowed lag bounds the backlog. A library can have read that catch-up ahead, so a fast reader then looks stalled.
+**Second fix.** After a known delay or a daemon's change of state, only the allowed lag bounded the backlog. It now overflows at the limit plus the [excused bytes](excused-bytes.md).
+
+**Open.** The burst of an unreported delay looks like this bug's own trigger to the reader's daemon, so a fix needs earlier reports. That was not tried. `burst_after_an_unreported_delay_evicts_no_fast_reader` is an expected failure.
 
 **Test.** `stalled_reader_gets_a_backlog_that_overflows_only_after_a_delay`. The property test now checks the rule at each step above the limit, as the daemon does.

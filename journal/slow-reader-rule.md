@@ -1,5 +1,7 @@
 # One rule for slow readers
 
+[Excused bytes](excused-bytes.md) have since replaced the allowed lag beyond 1 s. The inputs below remain.
+
 ## Problem
 
 After a fault, the delayed events arrive at the speed of the link, and the daemon must tell that burst from a slow reader. It knew neither the length of the delay nor the reader's rate, and estimated both:

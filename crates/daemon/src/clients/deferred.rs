@@ -7,8 +7,6 @@
 //!   against its client.
 //! - The reader, whose output is *blocked*. Such a frame counts against its client, and never holds back the stream.
 
-use std::time::Duration;
-
 use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::session::FRAGMENT_BYTES;
@@ -28,8 +26,6 @@ const COPY_SLICE_BYTES: usize = 128 << 10;
 const HIGH_PENDING_BYTES: usize = 2 << 20;
 /// Above this total, it is [`CopyBacklog::Full`].
 const MAX_PENDING_BYTES: usize = 32 << 20;
-/// While the deliveries have this delay, the daemon prefers shared frames.
-const MIN_SHARING_DELAY: Duration = Duration::from_millis(250);
 
 impl Connection {
     /// Returns the kernel memory of all clients up to which this one's queue can grow. A reader that has emptied its
@@ -59,7 +55,7 @@ impl ClientServer {
     /// Whether copies of a backlog could take the memory that the shared frames need.
     #[inline]
     pub(super) fn prefers_shared_frames(&self) -> bool {
-        self.delivery_delay.get_clock().delay >= MIN_SHARING_DELAY || self.is_near_receive_budget()
+        self.delivery_delay.has_recent_burst() || self.is_near_receive_budget()
     }
 
     #[inline]

@@ -49,7 +49,7 @@ impl ClientServer {
             Ok(is_copied) => is_copied,
             Err(error) => return self.handle_queue_error(key, error),
         };
-        self.connections[key].receive_queue.record_delivery(frame);
+        self.connections[key].receive_queue.record_delivery(frame, !self.delivery_delay.get_clock().delay.is_zero());
         self.counters.delivered_count += 1;
         self.counters.delivered_bytes += frame.len() as u64;
         if !is_copied {
@@ -62,10 +62,11 @@ impl ClientServer {
 
     /// Disconnects a session's client if the [rule](super::reader_lag) requires that.
     pub(super) fn check_slow_reader(&mut self, key: ClientKey) {
-        let Connection { phase, output, receive_queue, is_draining, .. } = &mut self.connections[key];
+        let Connection { phase, output, receive_queue, is_draining, extra_socket_bytes, .. } =
+            &mut self.connections[key];
         if *phase == ConnectionState::Session
             && !*is_draining
-            && receive_queue.check_lag(output, self.delivery_delay.get_clock()).is_err()
+            && receive_queue.check_lag(output, *extra_socket_bytes, self.delivery_delay.get_clock()).is_err()
         {
             self.evict_slow_reader(key, "receive_limit_bytes");
         }

@@ -1,8 +1,8 @@
-//! Measures how long the daemon's deliveries are delayed, which extends every reader's [allowed lag](super::reader_lag).
+//! Measures how long the daemon's deliveries are delayed, so that the [rule for slow readers](super::reader_lag) can excuse them.
 //!
 //! Delayed events arrive at the speed of the link, which no reader has to match. The delay is the sum of three parts: the
-//! lag of this daemon's stream, the longest delay that an origin reports, and a fixed time for the views of a daemon's change
-//! of state. Each part falls by one second per second once its cause has ended, so it is stored as the time at which it is 0.
+//! lag of this daemon's stream, the longest delay that an origin reports, and the unreported delay of a daemon's change of
+//! state. Each part falls by one second per second once its cause has ended, so it is stored as the time at which it is 0.
 
 use std::time::Duration;
 
@@ -11,11 +11,14 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 
 use super::ClientServer;
-use super::reader_lag::{DeliveryClock, MIN_EXPLAINING_DELAY};
+use super::reader_lag::{DeliveryClock, MIN_ALLOWED_LAG};
 
-/// A daemon's suspension, resumption or removal causes a view in each group of its clients at once. A reader must begin
-/// to take them within this time, and then has a [credit](super::reader_lag::ViewCredit) for them.
-const STATE_VIEW_DELAY: Duration = Duration::from_secs(5);
+/// The clients of a restarted daemon send their buffered messages within this time of its removal. Nobody reports that delay.
+const MAX_RESEND_TIME: Duration = Duration::from_secs(5);
+/// While the deliveries have this delay, the daemon prefers shared frames.
+const MIN_SHARING_DELAY: Duration = Duration::from_millis(250);
+/// It also does for this time after a daemon's change of state, which causes a view in each group of its clients at once.
+const STATE_VIEW_SHARING_TIME: Duration = Duration::from_secs(5);
 /// An iteration that starts later than this after its deadline shows a pause of the process.
 pub const MAX_ITERATION_DELAY: Duration = Duration::from_millis(10);
 
@@ -31,9 +34,8 @@ pub struct DeliveryDelay {
     max_origin_delay: Duration,
     stream_delay_end: Time,
     origin_delay_end: Time,
-    view_delay_end: Time,
-    /// Near the receive budget, short queues delay the events of a reader that polls.
-    has_short_queues: bool,
+    state_change_delay_end: Time,
+    sharing_end: Time,
 }
 
 impl DeliveryDelay {
@@ -47,8 +49,8 @@ impl DeliveryDelay {
             max_origin_delay: Duration::ZERO,
             stream_delay_end: now,
             origin_delay_end: now,
-            view_delay_end: now,
-            has_short_queues: false,
+            state_change_delay_end: now,
+            sharing_end: now,
         }
     }
 
@@ -57,13 +59,21 @@ impl DeliveryDelay {
         self.clock
     }
 
+    /// Whether many readers can have the same backlog of a recent burst.
+    #[inline]
+    pub fn has_recent_burst(&self) -> bool {
+        self.updated_at < self.sharing_end
+    }
+
     fn update_delay(&mut self) {
         let now = self.updated_at;
         self.max_lag = self.max_lag.max(now - self.current_at);
         self.stream_delay_end = self.stream_delay_end.max(now + (now - self.current_at));
         self.origin_delay_end = self.origin_delay_end.max(now + self.max_origin_delay);
-        self.clock.delay = (self.stream_delay_end - now) + (self.origin_delay_end - now) + (self.view_delay_end - now);
-        self.clock.delay = self.clock.delay.max(MIN_EXPLAINING_DELAY * u32::from(self.has_short_queues));
+        self.clock.delay = (self.stream_delay_end - now)
+            + (self.origin_delay_end - now)
+            + (self.state_change_delay_end - now).min(MIN_ALLOWED_LAG);
+        self.sharing_end = self.sharing_end.max(now + self.clock.delay.saturating_sub(MIN_SHARING_DELAY));
     }
 
     fn update_max_origin_delay(&mut self) {
@@ -75,7 +85,7 @@ impl DeliveryDelay {
 impl ClientServer {
     /// Starts each iteration, and returns for how long the process was paused. `deadline` is when the iteration was due.
     pub fn update_delivery_delay(&mut self, now: Time, deadline: Time, state: State) -> Duration {
-        self.delivery_delay.has_short_queues = self.is_near_receive_budget();
+        self.delivery_delay.clock.has_short_queues = self.is_near_receive_budget();
         let delay = &mut self.delivery_delay;
         let previous_time = std::mem::replace(&mut delay.updated_at, now);
         let pause = (now - deadline.max(previous_time)).saturating_sub(MAX_ITERATION_DELAY);
@@ -116,9 +126,15 @@ impl ClientServer {
     pub fn handle_cluster_event(&mut self, event: &Event) {
         let delay = &mut self.delivery_delay;
         if matches!(event, Event::Suspension { .. } | Event::Resumption { .. } | Event::Removal { .. }) {
-            delay.view_delay_end = delay.updated_at + STATE_VIEW_DELAY;
+            let duration = if matches!(event, Event::Removal { .. }) { MAX_RESEND_TIME } else { MIN_ALLOWED_LAG };
+            delay.state_change_delay_end = delay.state_change_delay_end.max(delay.updated_at + duration);
+            delay.sharing_end = delay.sharing_end.max(delay.updated_at + STATE_VIEW_SHARING_TIME);
         }
         match event {
+            // A daemon is resumed only once its stream is current, so the burst has ended.
+            Event::Resumption { daemon } if *daemon == self.options.daemon_name => {
+                (delay.current_at, delay.stream_delay_end) = (delay.updated_at, delay.updated_at)
+            }
             Event::Removal { daemon, .. } => _ = delay.origin_delays.remove(daemon),
             Event::Admission { .. } => delay.origin_delays.clear(),
             _ => {}

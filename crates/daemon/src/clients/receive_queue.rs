@@ -5,9 +5,10 @@ use std::time::Duration;
 use ordercast_wire::event::{VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::split_frame;
 
-use super::output::Output;
+use super::output::{MAX_BACKLOG_BYTES, Output};
 use super::reader_lag::{Backlog, DeliveryClock, ReaderLag, SlowReader, ViewCredit, check_reader_lag};
 use super::shared_frames::DeferredFrames;
+use super::socket_buffer::BASE_BUFFER_BYTES;
 
 /// The initial value of `sharing_limit_bytes`.
 const SHARING_UNREAD_BYTES: usize = 256 << 10;
@@ -17,14 +18,9 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 #[inline]
-fn is_state_view(frame: &[u8]) -> bool {
-    use ViewCause::{DaemonFailed, DaemonStopped, Resumed, Suspended};
-    let Ok((VIEW_FRAME, body)) = split_frame(frame) else { return false };
-    View::decode(body).is_ok_and(|view| matches!(view.cause, Suspended | Resumed | DaemonStopped | DaemonFailed))
-}
-
-fn is_own_join_view(frame: &[u8]) -> bool {
-    matches!(split_frame(frame), Ok((VIEW_FRAME, body)) if View::decode(body).is_ok_and(|view| !view.snapshot.0.is_empty()))
+fn decode_view(frame: &[u8]) -> Option<View<'_>> {
+    let Ok((VIEW_FRAME, body)) = split_frame(frame) else { return None };
+    View::decode(body).ok()
 }
 
 /// The fields that a delivery uses come first, so that they share cache lines.
@@ -33,6 +29,8 @@ pub struct ReceiveQueue {
     limit_bytes: usize,
     delivered_count: u64,
     delivered_bytes: u64,
+    /// See [`Backlog::burst_bytes`].
+    burst_bytes: u64,
     view_credit: ViewCredit,
     /// The join views that one SUBSCRIBE can still cause. The reader cannot pace them, so they count as state views.
     pub subscribed_group_count: u32,
@@ -52,6 +50,7 @@ impl ReceiveQueue {
             limit_bytes,
             delivered_count: 0,
             delivered_bytes: 0,
+            burst_bytes: 0,
             view_credit: ViewCredit::default(),
             subscribed_group_count: 0,
             deferred: DeferredFrames::default(),
@@ -77,28 +76,57 @@ impl ReceiveQueue {
 
     /// Counts a frame that the output or `deferred` has taken.
     #[inline]
-    pub fn record_delivery(&mut self, frame: &[u8]) {
+    pub fn record_delivery(&mut self, frame: &[u8], is_delayed: bool) {
+        use ViewCause::{DaemonFailed, DaemonStopped, Resumed, Suspended};
         self.delivered_count += 1;
         self.delivered_bytes += frame.len() as u64;
-        let is_subscribed_view = self.subscribed_group_count > 0 && is_own_join_view(frame);
+        let view = decode_view(frame);
+        let is_subscribed_view =
+            self.subscribed_group_count > 0 && view.as_ref().is_some_and(|view| !view.snapshot.0.is_empty());
         self.subscribed_group_count -= u32::from(is_subscribed_view);
-        self.view_credit.record_event(frame.len() as u64, is_subscribed_view || is_state_view(frame));
+        let is_state_view = is_subscribed_view
+            || view
+                .as_ref()
+                .is_some_and(|view| matches!(view.cause, Suspended | Resumed | DaemonStopped | DaemonFailed));
+        self.view_credit.record_event(frame.len() as u64, is_state_view);
+        self.view_credit.has_view |= view.is_some();
+        // The exit of one client causes a view in each of its groups at once.
+        if !is_state_view && (is_delayed || view.is_some()) {
+            self.burst_bytes += frame.len() as u64;
+        }
     }
 
     /// Applies the rule for slow readers to the events here and in `output`.
-    pub fn check_lag(&mut self, output: &mut Output, clock: DeliveryClock) -> Result<(), SlowReader> {
+    pub fn check_lag(
+        &mut self,
+        output: &mut Output,
+        extra_socket_bytes: usize,
+        clock: DeliveryClock,
+    ) -> Result<(), SlowReader> {
         let output_bytes = output.get_queued_bytes();
         let unread_bytes = output_bytes + self.deferred.get_byte_count();
         let has_unread_queue = matches!(output, Output::Queue(_)) && output_bytes > 0;
+        let (socket_buffer_bytes, window) = match output {
+            // The kernel can take one write beyond the buffer's size.
+            Output::Socket(output) => {
+                (BASE_BUFFER_BYTES + extra_socket_bytes + MAX_BACKLOG_BYTES, output.window.as_ref())
+            }
+            _ => (0, None),
+        };
+        // One event may exceed the limit.
+        let limit_bytes =
+            if self.deferred.get_frame_count() > 1 { self.limit_bytes } else { self.limit_bytes.max(unread_bytes) };
         let backlog = Backlog {
+            burst_bytes: self.burst_bytes,
             delivered_bytes: self.delivered_bytes,
             unread_bytes: unread_bytes as u64,
             credit: self.view_credit,
-            // One event may exceed the limit.
-            is_over_limit: unread_bytes > self.limit_bytes && self.deferred.get_frame_count() > 1,
+            limit_bytes: limit_bytes as u64,
+            socket_buffer_bytes: socket_buffer_bytes as u64,
+            consumed_bytes: window.map_or(0, |window| window.consumed_bytes),
             awaits_reader: has_unread_queue || self.deferred.is_blocked(),
         };
-        self.lag = check_reader_lag(self.lag, clock, backlog)?;
+        check_reader_lag(&mut self.lag, clock, backlog)?;
         self.view_credit = self.lag.get_credit();
         Ok(())
     }

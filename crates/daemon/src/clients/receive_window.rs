@@ -18,7 +18,7 @@ use super::output::Output;
 #[derive(Default)]
 pub struct ReceiveWindow {
     /// The highest value in the client's window frames.
-    consumed_bytes: u64,
+    pub consumed_bytes: u64,
     /// Whether the socket has bytes that the daemon cannot read now. They can include a window frame.
     is_input_stalled: bool,
     /// The size of the client's own messages among the deferred frames whose copy has not started.

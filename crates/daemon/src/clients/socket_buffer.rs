@@ -13,7 +13,7 @@ use super::ClientLimits;
 use super::connection::Connection;
 
 /// The part of a buffer that does not count against the receive budget.
-const BASE_BUFFER_BYTES: usize = 32 << 10;
+pub const BASE_BUFFER_BYTES: usize = 32 << 10;
 pub const ENLARGED_BUFFER_BYTES: usize = 512 << 10;
 /// The kernel lowers this request to `net.core.wmem_max`.
 const MAX_BUFFER_BYTES: usize = 1 << 30;

@@ -1,6 +1,7 @@
 //! Interleavings that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
 
 mod backlog_file;
+mod excused_bytes;
 mod fixture;
 mod held_events;
 mod held_hellos;

@@ -1,6 +1,6 @@
 //! Decides when a daemon reports that its sends are delayed. See `journal/bug-924-lossy-origin-evicts-reader.md`.
 //!
-//! Delayed sends arrive in a burst, so their delay extends the allowed lag of every reader. A report is one of the
+//! Delayed sends arrive in a burst, which every reader's daemon must excuse. A report is one of the
 //! origin's records, so in every stream it precedes the sends that were accepted after it.
 
 use std::time::Duration;

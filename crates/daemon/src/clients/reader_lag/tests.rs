@@ -129,7 +129,7 @@ impl Scenario {
         let mut clock = DeliveryClock::default();
         let (mut lag, mut credit, mut stream) = (ReaderLag::new(clock), ViewCredit::default(), Stream::default());
         let (mut delivered_steps, mut taken_bytes, mut delay_end, mut view_delay_end) = (0, 0, 0, 0);
-        let mut previous_unread_bytes = 0;
+        let (mut previous_unread_bytes, mut burst_bytes) = (0, 0);
         for step in 0..step_count {
             if self.pauses.measure_age(step).is_some() {
                 clock.paused_time += STEP;
@@ -141,7 +141,7 @@ impl Scenario {
                 delay_end = delay_end.max(2 * step - delivered_steps);
                 while delivered_steps < step.saturating_sub(self.steady_delay) {
                     if self.views.steps.contains(&delivered_steps) {
-                        view_delay_end = step + 5 * STEPS_PER_SECOND;
+                        (view_delay_end, credit.has_view) = (step + STEPS_PER_SECOND, true);
                         for _ in 0..self.views.view_count {
                             stream.push_event(self.views.view_bytes, self.views.view_cost);
                             credit.record_event(self.views.view_bytes, true);
@@ -149,6 +149,7 @@ impl Scenario {
                     }
                     stream.push_event(GROUP_BYTES_PER_STEP, GROUP_BYTES_PER_STEP);
                     credit.record_event(GROUP_BYTES_PER_STEP, false);
+                    burst_bytes += if delay_end.max(view_delay_end) > step { GROUP_BYTES_PER_STEP } else { 0 };
                     delivered_steps += 1;
                 }
             }
@@ -167,12 +168,13 @@ impl Scenario {
                     delivered_bytes,
                     unread_bytes,
                     credit,
-                    is_over_limit: unread_bytes > self.limit_bytes,
+                    burst_bytes,
+                    limit_bytes: self.limit_bytes,
                     awaits_reader: unread_bytes > 0,
+                    ..Backlog::default()
                 };
-                match check_reader_lag(lag, clock, backlog) {
-                    Ok(next_lag) => lag = next_lag,
-                    Err(SlowReader) => return Some(max_unread_bytes),
+                if check_reader_lag(&mut lag, clock, backlog).is_err() {
+                    return Some(max_unread_bytes);
                 }
                 credit = lag.get_credit();
             }
@@ -183,8 +185,8 @@ impl Scenario {
 
 #[test]
 fn faster_reader_is_never_disconnected_by_state_views() {
-    // In seed 3420, further views arrive just before the credit for earlier ones would end.
-    for seed in (0..SEED_COUNT).chain([3420]) {
+    // In seed 3420, further views arrive just before the credit for earlier ones would end. In 1740, pauses fall within the views.
+    for seed in (0..SEED_COUNT).chain([1740, 3420]) {
         let scenario = Scenario::draw_scenario(seed, 105..=200).add_views(seed);
         assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
     }
@@ -202,16 +204,13 @@ fn slower_reader_is_disconnected_after_state_views() {
 #[test]
 fn reader_that_is_as_fast_as_its_groups_is_never_disconnected() {
     for seed in 0..SEED_COUNT {
-        let mut scenario = Scenario::draw_scenario(seed, 100..=100);
-        // Such a reader never recovers the time of a pause, and a read-ahead hides that it has not.
-        scenario.read_ahead_bytes *= u64::from(scenario.pauses.length == 0);
+        let scenario = Scenario::draw_scenario(seed, 100..=100);
         assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
     }
 }
 
 /// Bug 2152: the daemon pauses for 0.36 s of every 30 s.
 #[test]
-#[should_panic(expected = "the reader is disconnected")]
 fn reader_with_exactly_the_rate_of_its_groups_and_a_read_ahead_stays_through_pauses() {
     let scenario = Scenario::draw_scenario(1986, 100..=100);
     assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
@@ -226,7 +225,6 @@ fn faster_reader_that_takes_nothing_after_its_read_ahead_of_state_views_stays() 
 
 /// Bug 2152: the library takes only a part of the views before the next check, and then nothing for 7 s.
 #[test]
-#[should_panic(expected = "the reader is disconnected")]
 fn faster_reader_that_takes_nothing_after_a_partial_read_ahead_of_state_views_stays() {
     let scenario = Scenario::draw_scenario(29116, 105..=200).add_views(29116);
     assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "the reader is disconnected");
@@ -264,28 +262,22 @@ fn backlog_of_a_slower_reader_is_bounded_by_the_longest_delay() {
     }
 }
 
-/// Returns after how many seconds a reader is disconnected that keeps up for `healthy_s` after a delay of 20 s, and then stalls.
+/// Returns after how many seconds a reader is disconnected that takes a burst of 20 s at once, keeps up for `healthy_s`, and
+/// then stalls. Its group has one byte per second.
 fn measure_stall_until_disconnect(healthy_s: u64, awaits_reader: bool) -> Option<u64> {
     let mut lag = ReaderLag::new(DeliveryClock::default());
-    for now_s in 0..healthy_s + 100 {
+    (0..healthy_s + 100).find_map(|now_s| {
         let delay = Duration::from_secs(if now_s == 0 { 20 } else { 0 });
-        let clock = DeliveryClock { running_time: Duration::from_secs(now_s), paused_time: Duration::ZERO, delay };
+        let clock = DeliveryClock { running_time: Duration::from_secs(now_s), delay, ..DeliveryClock::default() };
         let unread_bytes = (now_s + 1).saturating_sub(healthy_s);
-        let backlog = Backlog {
-            delivered_bytes: now_s + 1,
-            unread_bytes,
-            credit: ViewCredit::default(),
-            is_over_limit: unread_bytes > 0,
-            awaits_reader,
-        };
-        let Ok(next_lag) = check_reader_lag(lag, clock, backlog) else { return Some(now_s - healthy_s) };
-        lag = next_lag;
-    }
-    None
+        let backlog =
+            Backlog { delivered_bytes: now_s + 20, burst_bytes: 20, unread_bytes, awaits_reader, ..Backlog::default() };
+        check_reader_lag(&mut lag, clock, backlog).is_err().then(|| now_s - healthy_s)
+    })
 }
 
 #[test]
-fn delay_stops_extending_the_allowed_lag_once_the_reader_has_kept_up_for_that_long() {
+fn burst_is_no_longer_excused_once_the_reader_has_kept_up_for_longer_than_its_delay() {
     assert_eq!([5, 30].map(|healthy_s| measure_stall_until_disconnect(healthy_s, true)), [Some(22), Some(2)]);
 }
 

@@ -1,4 +1,4 @@
-//! The rule for slow readers with real connections, and the delays that extend their allowed lag.
+//! The rule for slow readers with real connections, and the delays that excuse their bursts.
 
 use std::time::Duration;
 
@@ -29,6 +29,14 @@ fn list_states(fixture: &Fixture, readers: &[Reader]) -> Vec<bool> {
     readers.iter().map(|reader| fixture.is_connected(reader)).collect()
 }
 
+/// The frames' headers do not count toward `max_payload_bytes`. They have under 5% of the smallest payload.
+fn assert_backlogs_are_bounded(fixture: &mut Fixture, readers: &[Reader], max_payload_bytes: usize) {
+    for reader in readers.iter().filter(|reader| fixture.is_connected(reader)).collect::<Vec<_>>() {
+        let unread_bytes = fixture.clients.connections[reader.key].get_queued_bytes();
+        assert!(unread_bytes <= max_payload_bytes / 100 * 105, "unread_bytes = {unread_bytes}");
+    }
+}
+
 /// Delivers 5 MiB, and returns for how many whole seconds the first reader then stays connected without a read.
 /// `run_step` precedes each step of 100 ms.
 fn measure_allowed_lag_with(fixture: &mut Fixture, readers: &mut [Reader], run_step: impl Fn(&mut Fixture)) -> u64 {
@@ -47,7 +55,11 @@ fn measure_allowed_lag(fixture: &mut Fixture, readers: &mut [Reader]) -> u64 {
     measure_allowed_lag_with(fixture, readers, |_| ())
 }
 
-fn report_state_change(fixture: &mut Fixture, index: usize) {
+fn get_delay_s(fixture: &Fixture) -> u64 {
+    fixture.clients.delivery_delay.get_clock().delay.as_secs()
+}
+
+pub fn report_state_change(fixture: &mut Fixture, index: usize) {
     let daemon = "other".to_owned();
     fixture.clients.handle_cluster_event(&match index {
         0 => Event::Suspension { daemon, reason: SuspensionReason::Silent },
@@ -63,15 +75,14 @@ fn end_origin_delay(fixture: &mut Fixture, end_delay: fn(&mut Fixture)) {
 }
 
 #[test]
-fn allowed_lag_is_one_second_plus_the_delay_until_that_has_expired() {
+fn stalled_reader_has_one_second_plus_the_delay_and_at_most_five() {
     type Cause = fn(&mut Fixture);
     let causes: [(&str, Cause, u64); 12] = [
         ("an idle time", |fixture| fixture.run_iterations(20 * SECOND), 0),
-        ("a suspension", |fixture| report_state_change(fixture, 0), 5),
-        ("a resumption", |fixture| report_state_change(fixture, 1), 5),
-        ("a removal", |fixture| report_state_change(fixture, 2), 5),
-        // It counts as a delay, and as a pause since the last heartbeat.
-        ("a pause", |fixture| fixture.pause_daemon(2 * SECOND + SECOND / 50), 4),
+        ("a suspension", |fixture| report_state_change(fixture, 0), 1),
+        ("a resumption", |fixture| report_state_change(fixture, 1), 1),
+        ("a removal", |fixture| report_state_change(fixture, 2), 1),
+        ("a pause", |fixture| fixture.pause_daemon(2 * SECOND + SECOND / 50), 2),
         (
             "a loss of the quorum",
             |fixture| {
@@ -82,21 +93,21 @@ fn allowed_lag_is_one_second_plus_the_delay_until_that_has_expired() {
             8,
         ),
         (
-            "a lag",
+            "a lag that has ended with the resumption",
             |fixture| {
                 fixture.report_lag(3 * SECOND);
                 fixture.resume_daemon();
             },
-            3 + 5,
+            1,
         ),
         (
             "a suspension without a further datagram",
             |fixture| {
                 fixture.report_lag(3 * SECOND);
                 fixture.run_iterations(6 * SECOND);
-                fixture.resume_daemon();
+                fixture.state = State::Active;
             },
-            9 + 5,
+            9,
         ),
         (
             "the end of an origin's delay",
@@ -112,7 +123,7 @@ fn allowed_lag_is_one_second_plus_the_delay_until_that_has_expired() {
                 end_origin_delay(fixture, |_| ());
                 fixture.clients.handle_cluster_event(&removal);
             },
-            7 + 5,
+            7 + 1,
         ),
         (
             "an admission after an origin's delay",
@@ -138,8 +149,10 @@ fn allowed_lag_is_one_second_plus_the_delay_until_that_has_expired() {
             let mut fixture = create_fixture(MIB, 512 * MIB);
             let mut readers = fixture.connect_readers(transport, 1);
             cause_delay(&mut fixture);
-            (0..if has_expired { 2 * delay_s + 4 } else { 0 }).for_each(|_| fixture.run_iterations(SECOND));
-            let expected_s = if has_expired { 1 } else { 1 + delay_s };
+            (0..if has_expired { delay_s + 7 } else { 0 }).for_each(|_| fixture.run_iterations(SECOND));
+            let expected_delay_s = if has_expired { 0 } else { delay_s };
+            assert_eq!(get_delay_s(&fixture), expected_delay_s, "{name}, has_expired = {has_expired}");
+            let expected_s = 5.min(1 + expected_delay_s);
             let lag_s = measure_allowed_lag(&mut fixture, &mut readers);
             assert_eq!(lag_s, expected_s, "{name}, {transport}, has_expired = {has_expired}");
         }
@@ -154,7 +167,8 @@ fn delay_of_an_origin_lasts_until_its_end_is_reported() {
         fixture.clients.report_send_delay(ORIGIN_NAME, 7 * SECOND);
         fixture.clients.report_send_delay("other", Duration::ZERO);
         (0..60).for_each(|_| fixture.run_iterations(SECOND));
-        assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 8, "transport = {transport}");
+        assert_eq!(get_delay_s(&fixture), 7);
+        assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 5, "transport = {transport}");
     }
 }
 
@@ -166,7 +180,8 @@ fn report_that_follows_the_first_delayed_events_covers_them() {
         fixture.deliver_messages(&mut readers, 40_000, 4 * MIB);
         fixture.run_iterations(SECOND * 9 / 10);
         fixture.clients.report_send_delay(ORIGIN_NAME, 7 * SECOND);
-        assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 7, "transport = {transport}");
+        // The first 0.9 s count toward the 5 s of a reader that takes nothing.
+        assert_eq!(measure_allowed_lag(&mut fixture, &mut readers), 4, "transport = {transport}");
     }
 }
 
@@ -199,7 +214,7 @@ fn stalled_reader_gets_a_backlog_that_overflows_only_after_a_delay() {
 }
 
 /// Delivers `view_count` views that each list `member_count` members.
-fn deliver_views(fixture: &mut Fixture, reader: &Reader, cause: ViewCause, view_count: u64, member_count: u64) {
+pub fn deliver_views(fixture: &mut Fixture, reader: &Reader, cause: ViewCause, view_count: u64, member_count: u64) {
     let mut members = Vec::new();
     (0..member_count).for_each(|connection_id| {
         Member { connection_id, is_suspended: false, name: "client@other" }.write(&mut members)
@@ -214,11 +229,11 @@ fn deliver_views(fixture: &mut Fixture, reader: &Reader, cause: ViewCause, view_
 
 /// Bugs 1101 and 2181. One reader takes nothing, and the other needs 40 s for the views.
 #[test]
-fn views_are_a_catch_up_only_if_the_state_of_a_daemon_causes_them() {
+fn burst_of_views_with_any_cause_evicts_only_the_reader_that_takes_nothing() {
     use ViewCause::*;
     for transport in TRANSPORTS {
-        for cause in [Suspended, Resumed, DaemonStopped, DaemonFailed, Join, Leave] {
-            let is_state_view = !matches!(cause, Join | Leave);
+        for cause in [Suspended, Resumed, DaemonStopped, DaemonFailed, Join, Leave, Disconnect] {
+            let is_state_view = !matches!(cause, Join | Leave | Disconnect);
             let mut fixture = create_fixture(MIB, 512 * MIB);
             let mut readers = fixture.connect_readers(transport, 2);
             if is_state_view {
@@ -230,13 +245,13 @@ fn views_are_a_catch_up_only_if_the_state_of_a_daemon_causes_them() {
                 fixture.run_iterations(SECOND / 10);
                 view_count += (0..10).filter(|_| matches!(readers[1].connection.try_receive(), Ok(Some(_)))).count();
                 let expected_states = match index {
-                    50 => [is_state_view; 2],
-                    70 => [false, is_state_view],
+                    50 => [true; 2],
+                    70 => [false, true],
                     _ => continue,
                 };
                 assert_eq!(list_states(&fixture, &readers), expected_states, "{transport}, {cause:?}, index = {index}");
             }
-            assert_eq!(view_count == 4000, is_state_view, "{transport}, {cause:?}, view_count = {view_count}");
+            assert_eq!(view_count, 4000, "{transport}, {cause:?}");
         }
     }
 }
@@ -256,7 +271,6 @@ fn state_views_evict_no_reader_that_takes_a_part_of_its_socket_buffer() {
 
 /// Bug 2151. The group has 200 kB/s, and the daemon runs for 2 s of every 7 s. Version 0.2.0 needed two such periods.
 #[test]
-#[should_panic(expected = "the stalled reader is still connected")]
 fn stalled_reader_is_evicted_within_three_long_pauses_of_its_daemon() {
     let mut fixture = create_fixture(MIB / 4, 512 * MIB);
     let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
@@ -388,13 +402,14 @@ fn catch_up_is_stored_once_and_evicts_only_the_readers_that_are_slower_than_thei
         assert!((fixture.clients.get_counters().receive_memory_bytes as usize) < 8 * MIB);
         // The group has 400 kB/s. The readers take twice that, nine tenths, half of it and nothing.
         let step_count = (40_000 / payload_bytes) as u64;
-        for index in 0..1000 {
+        for index in 0..420 {
             fixture.deliver_messages(&mut readers, payload_bytes, 40_000);
             fixture.run_iterations(SECOND / 10);
             readers[0].receive_messages(2 * step_count).unwrap();
             _ = readers[1].receive_messages(step_count * u64::from(index % 10 != 0));
             _ = readers[2].receive_messages(step_count * (index % 2));
-            assert!(index < 350 || list_states(&fixture, &readers[2..]) == [false, false]);
+            assert!(index < 119 || list_states(&fixture, &readers[2..]) == [false, false]);
+            assert_backlogs_are_bounded(&mut fixture, &readers, MIB + 4 * MIB + 3 * 400_000);
         }
         assert_eq!(list_states(&fixture, &readers), [true, false, false, false]);
         fixture.drain_reader(&mut readers[0]);
@@ -412,7 +427,7 @@ fn socket_reader_that_has_read_ahead_may_read_slowly_until_its_group_has_caught_
             (0..2).for_each(|_| fixture.deliver_catch_up(&mut readers, payload_bytes, 42 * SECOND));
             // The group has 200 kB/s. Besides their read-ahead, the readers take 80 kB/s and nothing.
             let step_count = (40_000 / payload_bytes) as u64;
-            for index in 0..700 {
+            for index in 0..400 {
                 fixture.deliver_messages(&mut readers, payload_bytes, 40_000 * (index % 2));
                 for _ in 0..45 * usize::from(index == read_ahead_index) {
                     readers.iter_mut().for_each(|reader| reader.receive_messages(step_count).unwrap());
@@ -421,6 +436,8 @@ fn socket_reader_that_has_read_ahead_may_read_slowly_until_its_group_has_caught_
                 fixture.run_iterations(SECOND / 10);
                 _ = readers[0].receive_messages(step_count * u64::from(index % 5 == 0));
                 assert!(index > read_ahead_index + 100 || fixture.is_connected(&readers[0]));
+                assert!(index < 240 || !fixture.is_connected(&readers[1]));
+                assert_backlogs_are_bounded(&mut fixture, &readers, 2 * MIB + 8 * MIB + 4 * 200_000);
             }
             assert_eq!(list_states(&fixture, &readers), [false, false], "payload_bytes = {payload_bytes}");
         }
@@ -513,11 +530,12 @@ fn lasting_delay_of_an_origin_keeps_only_the_readers_that_are_faster_than_their_
         fixture.clients.report_send_delay(ORIGIN_NAME, 18 * SECOND);
         // The group has 400 kB/s, and ten times that in the first 2 s. The readers take 800 kB/s, 200 kB/s and nothing.
         let step_count = (40_000 / payload_bytes) as u64;
-        for index in 0..600 {
+        for index in 0..540 {
             fixture.deliver_messages(&mut readers, payload_bytes, if index < 20 { 400_000 } else { 40_000 });
             fixture.run_iterations(SECOND / 10);
             readers[0].receive_messages(2 * step_count).unwrap();
             _ = readers[1].receive_messages(step_count * (index % 2));
+            assert!(index < 89 || !fixture.is_connected(&readers[2]));
         }
         assert_eq!(list_states(&fixture, &readers), [true, false, false]);
         fixture.drain_reader(&mut readers[0]);

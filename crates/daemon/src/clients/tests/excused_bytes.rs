@@ -1,0 +1,134 @@
+//! The bytes by which a reader can exceed its limit, with real connections.
+
+use ordercast::Transport;
+use ordercast_wire::event::ViewCause;
+
+use super::fixture::*;
+use super::slow_readers::{MIB, SECOND, create_fixture, deliver_views, report_state_change};
+
+/// Delivers 10 MB/s until the reader is disconnected, and returns the payload bytes that this took.
+fn measure_bytes_until_disconnect(fixture: &mut Fixture, readers: &mut [Reader]) -> usize {
+    let mut total_bytes = 0;
+    while fixture.is_connected(&readers[0]) && total_bytes < 100 * MIB {
+        fixture.deliver_messages(readers, 10_000, 200_000);
+        fixture.run_iterations(SECOND / 50);
+        total_bytes += 200_000;
+    }
+    total_bytes
+}
+
+/// Bug 2903. No event of the reader's group has arrived with the delay. The bound is the limit, the socket and 1 s.
+#[test]
+fn delay_without_a_burst_adds_nothing_to_the_backlog_of_a_stalled_reader() {
+    let causes: [fn(&mut Fixture); 4] = [
+        |_| (),
+        |fixture| (0..2).for_each(|index| report_state_change(fixture, index)),
+        |fixture| fixture.pause_daemon(SECOND),
+        |fixture| {
+            fixture.report_lag(8 * SECOND);
+            fixture.resume_daemon();
+        },
+    ];
+    for transport in TRANSPORTS {
+        let byte_counts = causes.map(|cause_delay| {
+            let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 1);
+            cause_delay(&mut fixture);
+            fixture.run_iterations(SECOND);
+            measure_bytes_until_disconnect(&mut fixture, &mut readers)
+        });
+        assert!(byte_counts.iter().all(|&bytes| bytes < 19 * MIB), "{transport}, byte_counts = {byte_counts:?}");
+    }
+}
+
+/// Bug 2903. The bound is the limit, the burst, the second after the resumption, and twice the least allowed lag.
+#[test]
+fn burst_adds_only_its_size_to_the_backlog_of_a_reader_that_stalls_after_a_read() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        fixture.deliver_catch_up(&mut readers, 40_000, 8 * SECOND);
+        fixture.drain_reader(&mut readers[0]);
+        let total_bytes = measure_bytes_until_disconnect(&mut fixture, &mut readers);
+        assert!((12 * MIB..37 * MIB).contains(&total_bytes), "{transport}, total_bytes = {total_bytes}");
+    }
+}
+
+/// A sender that was blocked for 8 s catches up at 1.5 times its 400 kB/s, long after the report of its delay has ended.
+#[test]
+fn slow_catch_up_of_an_origin_evicts_no_reader_with_the_rate_of_its_group() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        for delay_s in [8, 0] {
+            fixture.clients.report_send_delay(ORIGIN_NAME, delay_s * SECOND);
+        }
+        for index in 0..600 {
+            fixture.deliver_messages(&mut readers, 20_000, if index < 160 { 60_000 } else { 40_000 });
+            fixture.run_iterations(SECOND / 10);
+            readers[0].receive_messages(2).unwrap_or_else(|error| panic!("{transport}, index = {index}: {error}"));
+        }
+    }
+}
+
+/// The clients of a restarted daemon resend 8 MB, 3 s after its removal. The reader takes 2 MB/s.
+#[test]
+fn resent_messages_after_a_removal_evict_no_reader() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        report_state_change(&mut fixture, 2);
+        (0..3).for_each(|_| fixture.run_iterations(SECOND));
+        fixture.deliver_messages(&mut readers, 40_000, 8_000_000);
+        for _ in 0..50 {
+            fixture.run_iterations(SECOND / 10);
+            readers[0].receive_messages(5).unwrap();
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+    }
+}
+
+/// Bug 1101. The views of another client's exit have 8 MB, and the reader polls every 0.1 s.
+#[test]
+fn views_of_one_exit_do_not_overflow() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        deliver_views(&mut fixture, &readers[0], ViewCause::Disconnect, 4000, 100);
+        let mut view_count = 0;
+        for _ in 0..100 {
+            fixture.run_iterations(SECOND / 10);
+            view_count += std::iter::from_fn(|| readers[0].connection.try_receive().unwrap()).count();
+        }
+        assert_eq!(view_count, 4000, "transport = {transport}");
+    }
+}
+
+/// The groups have 1 MB of views per second, and the reader takes half of them.
+#[test]
+fn steady_joins_keep_no_slower_reader() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        let is_connected = (0..100).all(|_| {
+            deliver_views(&mut fixture, &readers[0], ViewCause::Join, 50, 100);
+            fixture.run_iterations(SECOND / 10);
+            (0..25).for_each(|_| _ = readers[0].connection.try_receive());
+            fixture.is_connected(&readers[0])
+        });
+        assert!(!is_connected, "transport = {transport}");
+    }
+}
+
+/// The open rest of bug 2201. The group has 10 MB/s, and its origin does not report a delay of 0.4 s.
+#[test]
+#[should_panic(expected = "the fast reader is disconnected")]
+fn burst_after_an_unreported_delay_evicts_no_fast_reader() {
+    let mut fixture = create_fixture(2 * MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    fixture.deliver_messages(&mut readers, 40_000, 4_000_000);
+    for _ in 0..10 {
+        fixture.run_iterations(SECOND / 20);
+        readers[0].receive_messages(25).expect("the fast reader is disconnected");
+    }
+}
