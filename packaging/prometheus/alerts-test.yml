@@ -31,6 +31,28 @@ tests:
             exp_annotations:
               summary: "Only 3 hosts are active, which is at most 70% of the configured hosts."
               runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastquorumatrisk
+  - name: A pending voter or non-voter, which is no scrape target, raises an alert.
+    interval: 1m
+    input_series:
+      - { series: 'ordercast_active_hosts{job="ordercast", instance="a"}', values: "4x20 5x20" }
+      - { series: 'ordercast_configured_daemons{job="ordercast", instance="a"}', values: "5x41" }
+      - { series: 'kube_daemonset_status_number_unavailable{namespace="n", daemonset="r-non-voter"}', values: "0x20 2x20" }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: OrdercastDaemonMissing, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: OrdercastDaemonMissing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: ordercast }
+            exp_annotations:
+              summary: "Expected daemons are missing, 1 in all."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonmissing
+      - eval_time: 40m
+        alertname: OrdercastDaemonMissing
+        exp_alerts:
+          - exp_labels: { severity: warning, namespace: "n", daemonset: r-non-voter }
+            exp_annotations:
+              summary: "Expected daemons are missing, 2 in all."
+              runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonmissing
   - name: An event before the first scrape of a process fires its alert for 10 minutes.
     interval: 1m
     input_series:

@@ -31,6 +31,18 @@ groups:
           summary: The daemon at {{ $labels.instance }} does not answer.
           runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemondown
 
+      - alert: OrdercastDaemonMissing
+        # Service discovery has no target for a pending pod, so `up` does not show it. The last term needs kube-state-metrics.
+        expr: >-
+          max by (job) (ordercast_configured_daemons) - max by (job) (ordercast_active_hosts) > 0
+          unless on (job) (up{job="ordercast"} == 0 or ordercast_active == 0)
+          or max by (namespace, daemonset) (kube_daemonset_status_number_unavailable{daemonset=~".+-non-voter"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Expected daemons are missing, {{ $value }} in all.
+          runbook_url: file:///usr/share/doc/ordercast/docs/monitoring.md#ordercastdaemonmissing
+
       - alert: OrdercastDaemonInactive
         expr: ordercast_active == 0 and on (job) max by (job) (ordercast_active) == 1
         for: 1m
