@@ -17,6 +17,7 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.error import HTTPError
 
 from control_plane import ControlPlane, wait_until
 from nodes import NAMESPACE_PATH, Image, Nodes, Pod, run_script
@@ -274,6 +275,29 @@ class ChartCheck:
 
     def check_fixed_voter_count(self) -> None:
         assert_failure(self.run_upgrade("--set=voters.count=7"), f"expected {VOTER_COUNT}")
+
+    def check_fixed_voter_count_without_lookup(self) -> None:
+        """Bug 3212. It applies the first object of such a rendering, as Argo CD does."""
+        text = self.api.run_helm("template", "test", CHART, "--set=key=text,voters.count=7").stdout
+        documents = [each for each in text.split("---\n") if 'sync-wave: "-1"' in each]
+        assert len(documents) == 1 and "name: test-voter-count\n" in documents[0], text
+        assert 'count: "7"' in documents[0], text
+        status = 200
+        try:
+            self.api.send_request("PATCH", f"{NAMESPACE_PATH}/configmaps/test-voter-count", {"data": {"count": "7"}})
+        except HTTPError as error:
+            status = error.code
+        assert status == 422, f"the API server has answered a new count with {status}"
+
+    def check_new_settings_reach_only_new_pods(self) -> None:
+        """Bug 3213. A new volume has the content that the kubelet would write to the mounted one."""
+        pod = self.find_voter(0)
+        expected_text = (pod.volumes["config"] / "ordercast.toml").read_text()
+        result = self.run_upgrade("--reuse-values", "--set-literal=settings=# a later file")
+        assert result.returncode == 0, result.stderr
+        [volume] = [each for each in pod.spec["volumes"] if each["name"] == "config"]
+        text = (pod.create_volume(volume | {"name": "updated-config"}) / "ordercast.toml").read_text()
+        assert text == expected_text, f"{pod.name} would restart with {text!r}"
 
 
 def exit_with_logs(directory: Path, error: BaseException | None) -> None:

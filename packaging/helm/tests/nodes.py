@@ -59,6 +59,11 @@ class Pod:
         if "emptyDir" in volume:
             path.chmod(0o1777)
             return path
+        if "downwardAPI" in volume:
+            for item in volume["downwardAPI"]["items"]:
+                (path / item["path"]).write_text(self.get_field(item["fieldRef"]["fieldPath"]))
+                (path / item["path"]).chmod(volume["downwardAPI"]["defaultMode"])
+            return path
         source = volume.get("secret") or volume["configMap"]
         resource = f"secrets/{source['secretName']}" if "secret" in volume else f"configmaps/{source['name']}"
         for name, text in self.nodes.api.send_request("GET", f"{NAMESPACE_PATH}/{resource}")["data"].items():
@@ -76,8 +81,10 @@ class Pod:
 
     def get_field(self, path: str) -> str:
         fields = {"metadata.name": self.name, "spec.nodeName": self.spec["nodeName"], "status.podIP": self.ip}
-        labels = self.manifest["metadata"].get("labels", {})
-        return labels.get(path.split("'")[1], "") if path.startswith("metadata.labels[") else fields[path]
+        if path in fields:
+            return fields[path]
+        map_name, key = path.removeprefix("metadata.").removesuffix("']").split("['")
+        return self.manifest["metadata"].get(map_name, {}).get(key, "")
 
     def start_container(self, container: dict) -> subprocess.Popen[bytes]:
         image = self.nodes.images[container["image"]]

@@ -67,7 +67,9 @@ and then deletes no voter until the guard is ready.
 metadata:
   labels: {{- include "ordercast.labels" . | nindent 4 }}
   annotations:
-    checksum/files: {{ print (include "ordercast.config" .root) $values.key | sha256sum | quote }}
+    checksum/key: {{ $values.key | sha256sum | quote }}
+    {{- /* The kubelet would give a changed ConfigMap to the pods that the update has not replaced. */}}
+    ordercast/config: {{ include "ordercast.config" .root | toJson }}
     prometheus.io/scrape: "true"
     prometheus.io/port: "9813"
 spec:
@@ -127,7 +129,9 @@ spec:
         - { name: socket, mountPath: /run/ordercast }
   volumes:
     - name: config
-      configMap: { name: {{ .root.Release.Name }}-config }
+      downwardAPI:
+        items:
+          - { path: ordercast.toml, fieldRef: { fieldPath: "metadata.annotations['ordercast/config']" } }
     - name: key
       secret: { secretName: {{ $values.keySecretName | default (printf "%s-key" .root.Release.Name) | quote }}, defaultMode: 288 } # 0440
     - name: socket
