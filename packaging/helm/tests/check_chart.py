@@ -279,9 +279,9 @@ class ChartCheck:
     def check_fixed_voter_count_without_lookup(self) -> None:
         """Bug 3212. It applies the first object of such a rendering, as Argo CD does."""
         text = self.api.run_helm("template", "test", CHART, "--set=key=text,voters.count=7").stdout
-        documents = [each for each in text.split("---\n") if 'sync-wave: "-1"' in each]
-        assert len(documents) == 1 and "name: test-voter-count\n" in documents[0], text
-        assert 'count: "7"' in documents[0], text
+        [document] = [each for each in text.split("---\n") if 'sync-wave: "-1"' in each]
+        assert "name: test-voter-count\n" in document, document
+        assert 'count: "7"' in document, document
         status = 200
         try:
             self.api.send_request("PATCH", f"{NAMESPACE_PATH}/configmaps/test-voter-count", {"data": {"count": "7"}})
