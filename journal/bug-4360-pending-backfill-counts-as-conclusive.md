@@ -23,7 +23,6 @@ The daemon states this by listing itself among the `sources` of its inventory. T
 **Tests.** `history::verdicts::pending_backfill_prevents_a_verdict`, at both protocol versions, and `replay_waits_for_holders_beside_a_member_without_history`. The process tests in `unreachable_daemons` are the original scripts.
 
 **The rest of 4361,** found by reading. A daemon with an enabled but much shorter history still shortened the wait, and so did the position that it passed on at its exit.
-Without conclusive rounds, a position now counts only if two daemons have reached it, and an exit passes on no more than that. Real expiry affects all holders of a message, so it causes no wait, even after the crash of one of three.
-A count of `commit_copies` was not chosen, because a replay would then wait for the removal of one crashed holder. So two daemons with short histories still shorten the wait, and so does one if `commit_copies` is 1. The tests are `history::short_histories`.
+A rule that needed two daemons caused three regressions. [The expiry rule](history-expiry.md) has replaced it, and names what remains open. The tests are `history::short_histories`.
 
 A longer partition than in 4360 causes [a real loss](bug-4363-backfill-lacks-positions.md).

@@ -17,7 +17,7 @@ A round reads each message from one holder, so it stayed incomplete. A removal n
 **4562.** A discarded segment without messages raised `expired_position` to the end of its span. A copy of a segment's empty rest has the age of that segment's last message, which can be seconds before the span's end. A search then took unexpired positions for expired ones. Only messages now raise that position.
 
 **4563.** The first round of a replay reads up to 131,072 positions. With an expired cursor, that included the oldest segments of all stores, and some store discarded one during each attempt. Each refusal restarted the round at full length.
-A refusal now shortens a round whose start two daemons have discarded, so it soon ends before the stored spans.
+A refusal now shortens a round whose start has expired, so it soon ends before the stored spans.
 
 Seed 31070252 at d091ee07 had another cause, which [the hand-over](replay-handover.md) has removed: a replay took the result of a search that had found a loss after its own end.
 

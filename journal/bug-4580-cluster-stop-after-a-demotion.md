@@ -9,6 +9,6 @@ In a stop of the cluster no daemon is eligible as a holder, so that handover end
 
 **Fix.** A replica waits for no handover once the generation is complete: every daemon then has its items up to the last barrier.
 
-**Not changed.** By reading, a follower that is demoted just before the stop, and is a leaf with an unfinished handover, has the same wait. It has no sequencer to consult.
+A follower that was demoted just before or during the stop had the same wait, as a leaf. It has no sequencer to consult, and now waits for no handover in a stop of the cluster. It still serves its payloads until the generation ends, which follows every daemon's last report.
 
-**Test.** `stop_after_demotion::cluster_stop_does_not_wait_for_the_payloads_of_an_earlier_term`.
+**Tests.** `stop_after_demotion`.

@@ -1,4 +1,4 @@
-# 4581: the simulator ends a stop's fault before the daemon's exit (open)
+# 4581: the simulator ends a stop's fault before the daemon's exit
 
 **Found by** the simulator's campaign with non-voters, in seed 46200359. It is a false report, and f3dab886 has it too.
 
@@ -7,6 +7,6 @@
 **Cause.** Two stops signal all four voters, at 1.7 and 3.8 s. The second signal restarts the wait for further ones, and two partitions of voters follow, so the voters exit together at 8.1 s. That ends the generation, and the notices are right.
 But a stop's fault record ends when the schedule allows the restart, here at 2.0 and 4.1 s. The checker accepts only a cause within twice `removal_timeout`, which is 2.2 s in this run.
 
-**Not done.** The record could last until the last restart. That would also lengthen the excused period of every other stop, so it needs a narrower rule.
+**Fix.** A restart that follows the record's end by more than `removal_timeout` is exported as a stop without a duration, at that restart. A record that lasted until the restart would also have excused the time before it, in every other stop too.
 
-**Test.** The expected failure `late_exits::late_exit_of_every_voter_explains_the_notices_of_non_voters`.
+**Test.** `late_exits::late_exit_of_every_voter_explains_the_notices_of_non_voters`.

@@ -19,7 +19,7 @@ A drain after a fixed wait for the barrier was rejected on paper: a long series 
 
 **Memory.** Drains are unpaced up to 5/8 of `receive_budget_bytes`, which exceeds a full pool of held events. One client gets at most 7/16, because its backlog file is a second copy within that budget. Above that, a drain continues at the reader's pace.
 
-**Time limits.** A drain is abandoned, with [`slow_reader`](abandoned-replays.md), after `history_ms`, or once no replay of its daemon has advanced for a time. That is `removal_timeout` in a stop, and 3 s in a lost generation, like the wait for a tail.
+**Time limits.** A drain is abandoned, with [`slow_reader`](abandoned-replays.md), after `history_ms`, or once no replay of its daemon has advanced for a time. That is `removal_timeout` in a stop, and at most 3 s in a lost generation, like the wait for a tail. A [page that a round receives](bug-4623-drain-times-out-in-a-round.md) counts as an advance.
 The plan's total was `removal_timeout`, which ended drains that still advanced. Five of 420 simulations failed with it. Three of those had another cause: the drain was at its limit of memory, and the reader was blocked in a send. The first guess for them was a round beyond the end of the stores, but every round had succeeded.
 
 **A lost generation.** Each survivor serves its part of that history until it has expired. The next generation's store has priority in `history_bytes`.

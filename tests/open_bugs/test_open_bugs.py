@@ -1,4 +1,7 @@
-"""Runs the script of each open bug as an expected failure. `.ci/run run_open_bugs` installs what it needs."""
+"""Runs the script of each open bug as an expected failure, and each `fixed_*.py` as a regression test.
+
+`.ci/run run_open_bugs` installs what it needs.
+"""
 
 import os
 import subprocess
@@ -10,6 +13,7 @@ import pytest
 from harness import BROKEN, HOLDS, VERDICT_PREFIXES
 
 DIRECTORY = Path(__file__).resolve().parent
+SCRIPT_PATHS = sorted([*DIRECTORY.glob("bug_*.py"), *DIRECTORY.glob("fixed_*.py")])
 CORES_PER_SCRIPT, SCRIPT_TIMEOUT_S, MAX_ATTEMPT_COUNT = 4, 240, 3
 # The verdicts of the other scripts depend on timing, so they may pass.
 DETERMINISTIC_BUGS = {"306", "3206"}
@@ -20,10 +24,10 @@ class BrokenPromiseError(Exception):
 
 
 def create_parameter(script_path):
-    bug_number = script_path.name.split("_")[1]
+    state, bug_number, *_ = script_path.name.split("_")
     is_strict = bug_number in DETERMINISTIC_BUGS
     mark = pytest.mark.xfail(raises=BrokenPromiseError, strict=is_strict, reason=f"bug {bug_number}")
-    return pytest.param(script_path, id=script_path.stem, marks=mark)
+    return pytest.param(script_path, id=script_path.stem, marks=[] if state == "fixed" else [mark])
 
 
 def select_cores():
@@ -44,7 +48,7 @@ def execute_script(script_path):
     return result.returncode if has_verdict else None, output
 
 
-@pytest.mark.parametrize("script_path", [create_parameter(path) for path in sorted(DIRECTORY.glob("bug_*.py"))])
+@pytest.mark.parametrize("script_path", [create_parameter(path) for path in SCRIPT_PATHS])
 def test_promise_holds(script_path):
     """A stall of the machine can fail a set-up, so an attempt without a verdict is repeated. A verdict is final."""
     for _ in range(MAX_ATTEMPT_COUNT):

@@ -258,6 +258,15 @@ impl Cluster {
                     }
                 }
             }
+            if let (Fault::Stop(hosts), Some(end)) = (&record.fault, record.end) {
+                // The record ends when the schedule allows the restart, which further faults can delay beyond any timeout.
+                for &host in hosts {
+                    let restart = self.hosts[host].start_times.iter().copied().find(|&time| time >= end);
+                    if let Some(time) = restart.filter(|&time| time - end > self.parameters.settings.removal_timeout) {
+                        add_fault(FaultKind::Stop, &[host], time, Some(time));
+                    }
+                }
+            }
             if let Some((hosts, end)) = self.find_waiting_majority(record) {
                 add_fault(FaultKind::Degraded, &hosts, record.start, Some(end));
             }

@@ -23,21 +23,28 @@ pub(crate) fn compute_max_drain_duration(context: &Context) -> Duration {
 /// The time limits of the drains of one daemon.
 pub(crate) struct DrainTimer {
     started_at: Time,
-    /// The last value of `Subscribers::released_bytes`, and since when it has been that.
-    progress: (u64, Time),
+    /// The last values of `Subscribers::released_bytes` and [`Replays::received_bytes`], and the time of their last change.
+    progress: ([u64; 2], Time),
 }
 
 impl DrainTimer {
     /// Starts the drain of every replay in `clients`.
     pub fn begin_drains(context: &mut Context, clients: &ClientTable) -> Self {
         clients.subscribers.iterate_replaying_clients().for_each(|client| context.output.begin_drain(client));
-        Self { started_at: context.now, progress: (clients.subscribers.released_bytes, context.now) }
+        Self { started_at: context.now, progress: ([0; 2], context.now) }
     }
 
-    /// Returns whether the replays in `clients` have delivered nothing for `max_stall`, or have reached their total time limit.
-    pub fn check_timeout(&mut self, context: &mut Context, clients: &ClientTable, max_stall: Duration) -> bool {
-        if clients.subscribers.released_bytes != self.progress.0 {
-            self.progress = (clients.subscribers.released_bytes, context.now);
+    /// Returns whether the replays in `clients` have neither read nor delivered anything for `max_stall`, or have reached
+    /// their total time limit.
+    pub fn check_timeout(
+        &mut self,
+        context: &mut Context,
+        (clients, history): (&ClientTable, &Replays),
+        max_stall: Duration,
+    ) -> bool {
+        let byte_counts = [clients.subscribers.released_bytes, history.received_bytes];
+        if byte_counts != self.progress.0 {
+            self.progress = (byte_counts, context.now);
         }
         context.check_deadline((self.progress.1 + max_stall).min(self.started_at + compute_max_drain_duration(context)))
     }
@@ -82,6 +89,7 @@ impl LostStreamDrain {
             }
             false
         });
-        self.timer.check_timeout(context, clients, context.get_duration(Timeouts::TAIL_WAIT))
+        let max_stall = context.get_duration(Timeouts::TAIL_WAIT).min(context.get_absence_limit());
+        self.timer.check_timeout(context, (clients, history), max_stall)
     }
 }

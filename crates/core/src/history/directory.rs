@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Environment;
+use super::expiry::find_proven_position;
 use super::outbox::Outbox;
 use crate::Time;
 use crate::format::messages::history::{HistoryMessage, Inventory};
@@ -44,15 +45,10 @@ pub(super) struct Directory {
     /// Whether that survey includes the leaves, which can have the history of an earlier term, or a copy.
     pub includes_leaves: bool,
     has_daemon_list: bool,
+    /// See [`Self::confirm_sources`].
+    is_confirming: bool,
     attempt_count: u32,
     attempt_at: Time,
-}
-
-/// Returns the second highest of `positions`, or the highest if `commit_copies` is 1.
-pub(super) fn select_common_position(context: &Context, positions: impl Iterator<Item = u64>) -> u64 {
-    let [highest, second] =
-        positions.fold([0; 2], |[highest, second], each| [highest.max(each), second.max(highest.min(each))]);
-    if context.config.settings.commit_copies == 1 { highest } else { second }
 }
 
 impl Directory {
@@ -96,6 +92,14 @@ impl Directory {
         self.candidates.insert(address, Candidate { is_active: false, asked_at: Some(now) });
     }
 
+    /// Continues the survey by asking its sources again, but none that has failed. Those that have crashed or exited since
+    /// their answers would otherwise time out in turn, each in its own round.
+    pub fn confirm_sources(&mut self) {
+        let addresses = std::mem::take(&mut self.sources).into_keys();
+        self.candidates.extend(addresses.map(|address| (address, Candidate { is_active: true, asked_at: None })));
+        (self.is_confirming, self.attempt_count, self.attempt_at) = (true, 0, Time(0));
+    }
+
     /// Forgets the spans that the source at `address` was about to discard, and returns whether that explains the refusal
     /// of a read after `position`.
     pub fn remove_expiring_spans(&mut self, address: SocketAddr, position: u64) -> bool {
@@ -124,7 +128,7 @@ impl Directory {
             context.wake_at(self.attempt_at);
         }
         for (&address, candidate) in &mut self.candidates {
-            if candidate.asked_at.is_none() || is_attempt {
+            if candidate.asked_at.is_none() || (is_attempt && (candidate.is_active || !self.is_confirming)) {
                 candidate.asked_at.get_or_insert(context.now);
                 outbox.send_message(
                     context,
@@ -160,28 +164,27 @@ impl Directory {
     /// Like [`Self::find_expired_position`], but from the sources that accept copies, if any does. A daemon with a
     /// disabled history states its latest position, which is no evidence that the other copies have expired.
     pub fn find_discarded_position(&self) -> u64 {
-        self.iterate_discarded_positions().map(|(_, position)| position).max().unwrap_or(0)
+        let positions = self.iterate_inventories().filter(|each| each.free_bytes.is_some());
+        positions.map(|each| each.expired_position).max().unwrap_or_else(|| self.find_expired_position())
     }
 
-    /// Iterates over all inventories, each with its `expired_position` if that counts, or else with 0.
-    fn iterate_discarded_positions(&self) -> impl Iterator<Item = (&Inventory, u64)> {
-        let inventories = self.sources.values().map(|source| &source.inventory);
-        let has_copy_target = inventories.clone().any(|each| each.free_bytes.is_some());
-        inventories.map(move |each| {
-            (each, if each.free_bytes.is_some() || !has_copy_target { each.expired_position } else { 0 })
-        })
+    fn iterate_inventories(&self) -> impl Iterator<Item = &Inventory> + Clone {
+        self.sources.values().map(|source| &source.inventory)
     }
 
-    /// Like [`Self::find_discarded_position`], but two sources must have reached it, because one can have a much shorter
-    /// history than the holders that have not answered.
-    pub fn find_common_discarded_position(&self, context: &Context) -> u64 {
-        select_common_position(context, self.iterate_discarded_positions().map(|(_, position)| position))
+    /// Like [`Self::find_limit_position`], but it [also holds](super::expiry) for the daemons that have not answered. If
+    /// no source states its limits, as at protocol version 8, all count as equal.
+    pub fn find_proven_limit_position(&self, context: &Context) -> u64 {
+        let expiries = self.iterate_inventories().filter_map(|each| each.details.expiry);
+        match expiries.clone().next() {
+            Some(_) => find_proven_position(expiries).max(context.config.initial_counter),
+            None => self.find_limit_position(context),
+        }
     }
 
-    /// Likewise for [`Self::find_limit_position`].
-    pub fn find_common_limit_position(&self, context: &Context) -> u64 {
-        let positions = self.iterate_discarded_positions().map(|(each, position)| position.max(each.expiring_position));
-        select_common_position(context, positions).max(context.config.initial_counter)
+    /// Likewise for [`Self::find_discarded_position`].
+    pub fn find_proven_discarded_position(&self, context: &Context) -> u64 {
+        self.find_discarded_position().min(self.find_proven_limit_position(context))
     }
 
     pub fn find_expired_position(&self) -> u64 {

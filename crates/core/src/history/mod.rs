@@ -11,6 +11,7 @@ mod backfill;
 mod budget;
 mod directory;
 mod downloads;
+mod expiry;
 mod filters;
 mod matcher;
 mod moves;
@@ -149,7 +150,11 @@ impl History {
             uptime: context.now - self.started_at,
             sources,
             daemons: Vec::new(),
-            details: InventoryDetails { domain_digest: environment.compute_domain_digest(), reach: None },
+            details: InventoryDetails {
+                domain_digest: environment.compute_domain_digest(),
+                reach: None,
+                expiry: Some(store.describe_expiry(context)),
+            },
         })
     }
 

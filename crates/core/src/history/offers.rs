@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::Environment;
-use super::directory::{Directory, Source, select_common_position};
+use super::directory::{Directory, Source};
 use super::outbox::Outbox;
 use super::segment::Segment;
 use super::store::HistoryStore;
@@ -219,12 +219,9 @@ impl Pass {
         }
     }
 
-    /// Passes the `expired_position` of `store` on, as far as a second daemon has reached it. The receivers state it as
-    /// their own, so one short history would otherwise count as that of all daemons.
+    /// Passes the `expired_position` of `store` on, so that a cursor before it still gets `expired`.
     fn send_expired_position(&self, context: &mut Context, store: &HistoryStore, outbox: &mut Outbox) {
-        let inventories = self.directory.sources.values().map(|source| &source.inventory);
-        let positions = inventories.map(|each| each.expired_position.max(each.expiring_position));
-        let expired_position = store.expired_position.min(select_common_position(context, positions));
+        let expired_position = store.expired_position;
         if expired_position > 0 && (store.is_enabled() || self.iterate_running().next().is_none()) {
             for &address in self.directory.sources.keys() {
                 let request = HistoryMessage::InventoryRequest { lists_daemons: false, expired_position };

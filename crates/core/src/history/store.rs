@@ -9,7 +9,7 @@ use super::released::ReleasedSegments;
 use super::segment::{Entry, Segment};
 use crate::Time;
 use crate::base::time::SignedTime;
-use crate::format::messages::history::{Shard, Span};
+use crate::format::messages::history::{Expiry, Limit, Shard, Span};
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -51,6 +51,9 @@ pub(crate) struct HistoryStore {
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
     pub(super) expired_position: u64,
+    /// The last messages that this store has discarded for `history_duration`, and for `history_bytes`.
+    aged_position: u64,
+    evicted_position: u64,
     /// The total of the bodies that the recorder has appended.
     pub(super) recorded_bytes: u64,
     /// Present on a ring member.
@@ -292,19 +295,46 @@ impl HistoryStore {
 
     /// See [`Inventory::expiring_position`](crate::format::messages::history::Inventory::expiring_position).
     pub(super) fn find_expiring_position(&self, context: &Context) -> u64 {
-        let duration = context.config.tuning.history_duration;
-        self.find_position_before(context.now, duration - MAX_EXPIRY_MARGIN.min(duration / 8))
+        self.find_position_near_max_age(context).max(self.find_position_near_eviction())
     }
 
-    /// Returns the last position in the segments that have reached `max_age`, or are the oldest eighth of a nearly full store.
-    fn find_position_before(&self, now: Time, max_age: Duration) -> u64 {
+    pub(super) fn describe_expiry(&self, context: &Context) -> Expiry {
+        let tuning = &context.config.tuning;
+        if tuning.history_duration.is_zero() || tuning.history_bytes == 0 {
+            let limit = Limit { value: 0, position: self.expired_position };
+            return Expiry { age_ms: limit, bytes: limit };
+        }
+        Expiry {
+            age_ms: Limit {
+                value: tuning.history_duration.as_millis() as u64,
+                position: self.aged_position.max(self.find_position_near_max_age(context)),
+            },
+            bytes: Limit {
+                value: tuning.history_bytes as u64,
+                position: self.evicted_position.max(self.find_position_near_eviction()),
+            },
+        }
+    }
+
+    fn find_position_near_max_age(&self, context: &Context) -> u64 {
+        let duration = context.config.tuning.history_duration;
+        let max_age = duration - MAX_EXPIRY_MARGIN.min(duration / 8);
+        self.find_last_position(|segment| context.now - segment.times[1] >= max_age)
+    }
+
+    /// Returns the last position in the oldest eighth of a nearly full store, or else 0.
+    fn find_position_near_eviction(&self) -> u64 {
         // The eviction follows the age in all shards together, so a shard that has started recently loses nothing.
         let kept_time = (8 * self.get_free_bytes() < self.memory_bytes).then(|| {
             let mut times = Vec::from_iter(self.iterate_segments().map(|(_, segment)| segment.times[1]));
             let index = times.len() / 8;
             *times.select_nth_unstable(index).1
         });
-        let is_expiring = |segment: &Segment| now - segment.times[1] >= max_age || Some(segment.times[1]) < kept_time;
+        self.find_last_position(|segment| Some(segment.times[1]) < kept_time)
+    }
+
+    /// Returns the last position in the segments for which `is_expiring` holds. Those are a prefix of each shard.
+    fn find_last_position(&self, is_expiring: impl Fn(&Segment) -> bool + Copy) -> u64 {
         let find_position = |list: &SegmentList| {
             let expiring = list.segments.range(..list.segments.partition_point(is_expiring));
             expiring.rev().find_map(|segment| Some(segment.rows.last()?.position))
@@ -347,12 +377,16 @@ impl HistoryStore {
                 return;
             }
             context.counters.history_eviction_count += u64::from(context.now < self.expires_at && limit_bytes > 0);
-            self.discard_first_segment(context.now, shard);
+            let position = self.discard_first_segment(context.now, shard);
+            let last_position =
+                if context.now < self.expires_at { &mut self.evicted_position } else { &mut self.aged_position };
+            *last_position = position.max(*last_position);
         }
         context.wake_now();
     }
 
-    fn discard_first_segment(&mut self, now: Time, shard: Shard) {
+    /// Returns the position of the segment's last message, or 0.
+    fn discard_first_segment(&mut self, now: Time, shard: Shard) -> u64 {
         let list = self.lists.get_mut(&shard).expect("the shard has a segment");
         let first = list.segments.pop_front().expect("a list is not empty");
         let last_position = first.rows.last().map(|row| row.position);
@@ -374,6 +408,7 @@ impl HistoryStore {
         if is_open {
             self.spare_buffer = first.into_buffer();
         }
+        last_position.unwrap_or(0)
     }
 
     /// For tests: the position of each stored message, and that of the message before it in any shard.
@@ -469,7 +504,7 @@ mod tests {
     #[test]
     fn recent_shard_of_a_full_store_is_not_about_to_expire() {
         let store = build_store((1..=80).map(|position| (Shard::Holder((position > 64).into()), position)));
-        assert_eq!(store.find_position_before(Time(100), Duration::from_secs(60)), 10);
+        assert_eq!(store.find_position_near_eviction(), 10);
     }
 
     /// Bug 4102.

@@ -62,6 +62,7 @@ impl FormerHistory {
         let is_lost = if has_seen_quorum { is_lost } else { store.get_memory_bytes() > 0 };
         let Participant { generation, mut history, delivery, .. } = participant;
         history.cancel_copies();
+        history.replays.restart_round();
         let service = is_lost.then(|| Service {
             history,
             members: delivery.ring.map(|ring| ring.members).unwrap_or_default(),

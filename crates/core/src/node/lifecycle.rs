@@ -214,6 +214,7 @@ impl Lifecycle {
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {
+        self.stop.iter_mut().for_each(|stop| stop.record_initial_count(context));
         context.poll_paths(self.get_cluster_datagram_limit());
         self.admission.poll_output(context, &mut self.phase);
         let is_superseded = matches!(self.phase, NodeState::Searching(_)) && self.admission.poll_successor(context);

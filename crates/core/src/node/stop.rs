@@ -35,11 +35,12 @@ pub(crate) struct Stop {
     pub has_queued_requests: bool,
     /// `ClientTable::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
-    /// [`Output::count_slow_readers`](crate::Output::count_slow_readers) in its first poll.
+    /// [`Output::count_slow_readers`](crate::Output::count_slow_readers) before the first poll of the stopping daemon.
     initial_slow_reader_count: Option<u64>,
     final_replays: FinalReplays,
     has_replays_at_barrier: bool,
     has_generation_ended: bool,
+    is_cluster_stop: bool,
     report_at: Time,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
@@ -60,6 +61,7 @@ impl Stop {
             final_replays: FinalReplays::default(),
             has_replays_at_barrier: false,
             has_generation_ended: false,
+            is_cluster_stop: false,
             report_at: Time(0),
             handover: None,
         }
@@ -74,17 +76,23 @@ impl Stop {
         !self.has_queued_requests && clients.count_unconfirmed_requests() == 0
     }
 
+    /// Precedes each poll of the daemon, also while the stop waits for the clients of a lost generation.
+    pub fn record_initial_count(&mut self, context: &Context) {
+        self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
+    }
+
     fn has_evicted_reader(&self, context: &Context) -> bool {
         self.initial_slow_reader_count < Some(context.output.count_slow_readers())
     }
 
     fn advance_phase(&mut self, context: &mut Context, clients: &mut ClientTable, participant: &mut Participant) {
         let phase = self.phase;
-        self.initial_slow_reader_count.get_or_insert_with(|| context.output.count_slow_readers());
         let (delivery, has_replays) =
             (&mut participant.delivery, clients.subscribers.iterate_replaying_clients().next().is_some());
+        let history = &participant.history.replays;
         // While the generation continues, a client resumes its replay. A drain would fill its buffer at its next `flush`.
         let needs_drain = delivery.is_drain_requested || delivery.stop_phase == StopPhase::Draining;
+        self.is_cluster_stop |= delivery.stop_phase == StopPhase::Draining;
         if delivery.stop_phase != StopPhase::Closing {
             self.has_replays_at_barrier = has_replays;
         }
@@ -93,7 +101,8 @@ impl Stop {
             StopPhase::Draining if !self.is_drained(clients) => return,
             StopPhase::Draining if !needs_drain && has_replays && has_details(context) => StopPhase::Replaying,
             StopPhase::Draining
-                if !needs_drain || self.final_replays.poll_end(context, clients, delivery, needs_eviction_report) =>
+                if !needs_drain
+                    || self.final_replays.poll_end(context, (clients, history), delivery, needs_eviction_report) =>
             {
                 StopPhase::Drained
             }
@@ -111,7 +120,9 @@ impl Stop {
     /// Returns whether the clients have their backlogs, and other replicas have copied this daemon's payloads or have
     /// copied none for `removal_timeout`. A stop that ends the quorum also hands over the history first.
     fn check_closure(&mut self, context: &mut Context, participant: &Participant) -> bool {
-        let progress = participant.get_handover_progress();
+        // In a stop of the cluster no daemon takes a leaf's payloads, and it serves them until all others have closed.
+        let needs_handover = !self.is_cluster_stop || participant.replica.get_upstream().is_some();
+        let progress = participant.get_handover_progress().filter(|_| needs_handover);
         self.handover.take_if(|(previous_progress, _)| Some(*previous_progress) != progress);
         self.handover = self.handover.or(progress.map(|progress| (progress, context.now)));
         self.handover.is_none_or(|(_, since)| context.now - since >= context.get_absence_limit())

@@ -41,9 +41,10 @@ impl ClientServer {
         }
     }
 
-    /// Implements `Output::count_slow_readers`.
+    /// Implements `Output::count_slow_readers`. It includes the replays that the node has abandoned.
     pub fn count_slow_readers(&self) -> u64 {
-        self.counters.slow_reader_count
+        let abandoned_count = self.counters.disconnect_counts.get(&NoticeReason::SlowReader.to_string());
+        self.counters.slow_reader_count + abandoned_count.unwrap_or(&0)
     }
 
     pub fn get_sent_count(&self) -> u64 {

@@ -4,14 +4,12 @@ use ordercast_sim::{TraceLevel, run_eligible_non_voters, run_operations, run_see
 
 /// Bug 4581. Two stops end every voter, seconds after their fault records have ended.
 #[test]
-#[should_panic(expected = "but no fault explains it")]
 fn late_exit_of_every_voter_explains_the_notices_of_non_voters() {
     run_eligible_non_voters(46_200_359, TraceLevel::Off);
 }
 
 /// Bug 4582. A drain asks holders that have exited, and the handover of the history follows it.
 #[test]
-#[should_panic(expected = "after the last signal and backlog")]
 fn stop_with_a_drain_and_packet_loss_ends_within_removal_timeout() {
     run_operations(4_046_308_104, TraceLevel::Off);
 }
@@ -22,9 +20,8 @@ fn cursor_at_the_end_of_a_lost_stream_does_not_delay_the_notice() {
     run_seed(4_046_008_082, TraceLevel::Off);
 }
 
-/// Bug 4584. `removal_timeout` is 1 s, and the drain makes no progress for 3 s.
+/// Bug 4584. `removal_timeout` is 1 s, and the drain makes no progress.
 #[test]
-#[should_panic(expected = "no fault explains the end of its replay")]
 fn stalled_drain_delays_no_notice_beyond_twice_removal_timeout() {
     run_seed(4_046_400_032, TraceLevel::Off);
 }

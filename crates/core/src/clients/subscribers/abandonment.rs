@@ -11,6 +11,7 @@ use crate::clients::drain::DrainTimer;
 use crate::clients::submission::ClientTable;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::timeouts::Timeouts;
+use crate::history::Replays;
 use crate::transport::context::Context;
 use crate::{ClientKey, Time};
 
@@ -41,7 +42,7 @@ impl FinalReplays {
     pub fn poll_end(
         &mut self,
         context: &mut Context,
-        clients: &mut ClientTable,
+        (clients, history): (&mut ClientTable, &Replays),
         delivery: &mut Delivery,
         needs_eviction_report: bool,
     ) -> bool {
@@ -58,7 +59,7 @@ impl FinalReplays {
         };
         let max_stall = context.get_absence_limit().max(context.get_duration(Timeouts::TAIL_WAIT));
         let timer = self.timer.get_or_insert_with(|| DrainTimer::begin_drains(context, clients));
-        let has_timed_out = timer.check_timeout(context, clients, max_stall);
+        let has_timed_out = timer.check_timeout(context, (clients, history), max_stall);
         if has_timed_out && is_cluster_stop {
             self.reported_id = report_abandonment(context, clients, delivery, client);
             context.output.end_client(client, NoticeReason::SlowReader);

@@ -53,7 +53,7 @@ impl Span {
 pub(crate) struct Inventory {
     /// A span that the daemon still extends ends at `u64::MAX`.
     pub spans: Vec<(Shard, Span)>,
-    /// The highest position that is known to have been discarded for the limits of time or memory.
+    /// The highest position that this daemon, or one that has exited, has discarded for its limits of time or memory.
     pub expired_position: u64,
     /// The messages up to this position are about to expire.
     pub expiring_position: u64,
@@ -77,6 +77,22 @@ pub(crate) struct InventoryDetails {
     pub domain_digest: Option<u64>,
     /// How far back its store reaches, if it has evicted messages for `history_bytes`.
     pub reach: Option<Duration>,
+    pub expiry: Option<Expiry>,
+}
+
+/// One limit of a daemon's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Limit {
+    /// Zero if the history is disabled.
+    pub value: u64,
+    /// The last message that this daemon itself has discarded for this limit, or is about to.
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Expiry {
+    pub age_ms: Limit,
+    pub bytes: Limit,
 }
 
 /// Selects messages by their group names. It may also select others.

@@ -84,6 +84,10 @@ pub(crate) struct Replays {
     round_at: Time,
     /// Whether some replay may have a page or a gap to deliver.
     has_results: bool,
+    /// Whether the present round can repeat an incomplete one. That would go on until a silent daemon answers.
+    is_repetition: bool,
+    /// The total of the entries that all other rounds have read. It shows the progress within a round.
+    pub received_bytes: u64,
 }
 
 impl Default for Replays {
@@ -101,6 +105,8 @@ impl Default for Replays {
             search: None,
             round_at: Time::NEVER,
             has_results: false,
+            is_repetition: false,
+            received_bytes: 0,
         }
     }
 }
@@ -135,6 +141,11 @@ impl Replays {
         if self.replays.remove(&client).is_some() {
             self.round_at = Time(0);
         }
+    }
+
+    /// Discards the present round and survey. On a long path, a read from a crashed source fails later than a drain.
+    pub fn restart_round(&mut self) {
+        (self.round, self.search, self.directory.started_at, self.round_at) = (None, None, None, Time(0));
     }
 
     pub fn cancel_replays(&mut self) {
@@ -192,7 +203,9 @@ impl Replays {
     pub(super) fn handle_part(&mut self, context: &mut Context, part: ReplyPart) -> Option<ReplyPart> {
         let mut reads = self.round.iter_mut().flat_map(|(round, _)| &mut round.reads);
         let Some(read) = reads.find(|read| read.is_awaiting(part.id)) else { return Some(part) };
+        let previous_bytes = read.entries.len();
         read.handle_part(context, &mut self.window, part);
+        self.received_bytes += if self.is_repetition { 0 } else { (read.entries.len() - previous_bytes) as u64 };
         None
     }
 
@@ -331,6 +344,8 @@ impl Replays {
         let excluded_addresses = &self.slow_sources.excluded_addresses;
         let round = Round::new(context, &self.directory, outbox, (span, filter), true, excluded_addresses);
         self.round = Some((round, Purpose::Pages(leader)));
+        // In a lost generation the rounds bisect instead, and end at a single position without an entry.
+        self.is_repetition = failure.is_some() && !environment.is_lost;
     }
 
     fn continue_search(
@@ -381,11 +396,14 @@ impl Replays {
         match (result, purpose) {
             (Err(RoundError::SourceFailure { address, refused_position }), _) => {
                 // The sources discard the start of a long round while it runs, so it would never prove the expiry.
-                if refused_position.is_some() && span.after < self.directory.find_common_discarded_position(context) {
+                if refused_position.is_some() && span.after < self.directory.find_proven_discarded_position(context) {
                     participants.for_each(shorten_round);
                 }
                 if !refused_position.is_some_and(|position| self.directory.remove_expiring_spans(address, position)) {
                     self.directory.remove_source(context.now, address);
+                }
+                if refused_position.is_none() {
+                    self.directory.confirm_sources();
                 }
             }
             (Err(RoundError::CorruptSource(address)), _) => _ = self.directory.sources.remove(&address),

@@ -31,6 +31,8 @@ pub(super) struct Replay {
     /// Whether it starts at the oldest position, and has had no page.
     is_from_oldest: bool,
     pub needs_start: bool,
+    /// The lowest result of the searches that have lacked the evidence for it, or `u64::MAX`.
+    pending_start: u64,
     pub filter: Filter,
     matcher: Matcher,
     names: HashSet<GroupName>,
@@ -67,6 +69,7 @@ impl Replay {
             span: Span { after: after.unwrap_or(0).min(through), through },
             is_from_oldest: after.is_none(),
             needs_start: after.is_none(),
+            pending_start: u64::MAX,
             matcher: Matcher::new(&filter),
             filter,
             names,
@@ -173,15 +176,20 @@ impl Replay {
     pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence, is_lost: bool) {
         let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
         let limit_position = match evidence.is_conclusive {
-            true => directory.find_limit_position(context),
-            false => directory.find_common_limit_position(context),
+            true => directory.find_limit_position(context).max(directory.find_proven_limit_position(context)),
+            false => directory.find_proven_limit_position(context),
         };
         let position = if is_lost { position.min(limit_position) } else { position };
-        if position <= limit_position
+        if self.pending_start < position && self.pending_start <= limit_position {
+            // The wait for evidence must not omit what an earlier search has found, so that result becomes a cursor.
+            (self.span.after, self.needs_start) = (self.pending_start.min(self.span.through), false);
+            (self.is_from_oldest, self.failure) = (false, None);
+        } else if position <= limit_position
             || failure.is_confirmed(directory, context.get_duration(Timeouts::HISTORY_LOSS_WAIT))
         {
             (self.span.after, self.needs_start) = (position.min(self.span.through), false);
         } else {
+            self.pending_start = self.pending_start.min(position);
             self.gap = failure.has_outlasted_history(context, directory).then_some(HistoryGap::Expired);
             self.failure = Some(failure);
         }
@@ -198,9 +206,8 @@ impl Replay {
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
         let is_final = match self.span.after < directory.find_discarded_position() && !self.is_from_oldest {
             true => {
-                let is_commonly_discarded = self.span.after < directory.find_common_discarded_position(context);
-                failure.is_confirmed(directory, interval)
-                    || (is_commonly_discarded && failure.has_lasted(directory, loss_wait))
+                let is_proven = self.span.after < directory.find_proven_discarded_position(context);
+                failure.is_confirmed(directory, interval) || (is_proven && failure.has_lasted(directory, loss_wait))
             }
             false => failure.is_confirmed(directory, loss_wait),
         };

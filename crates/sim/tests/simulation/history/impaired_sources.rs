@@ -102,3 +102,21 @@ fn concurrent_stops_share_the_window_of_a_lossy_target() {
     cluster.simulation.wait_until_formed();
     finish_with_replay(cluster, 150);
 }
+
+/// Bug 4582. On this path, a read from each of the eight silent sources takes at least 3.2 s to time out.
+#[test]
+fn sources_that_fall_silent_together_cost_one_timeout() {
+    let mut cluster = start_filled_cluster(1, 100);
+    let (holders, reader) = (list_holders(&cluster, 100), cluster.list_hosts(Role::Leaf)[1]);
+    let delay = Impairment::Delay { probability: 1.0, min: 50 * MILLISECOND, max: 50 * MILLISECOND };
+    cluster.simulation.cluster.inject_fault(super::verdicts::build_inbound_fault(&[reader], delay));
+    let replay = cluster.start_replay(reader, Some(cluster.cursor), &["g"]);
+    cluster.simulation.run_for(40 * MILLISECOND);
+    let mut silent_hosts = cluster.list_hosts(Role::Replica);
+    silent_hosts.retain(|&host| host != holders[0]);
+    cluster.simulation.cluster.inject_fault(super::verdicts::build_inbound_fault(&silent_hosts, Impairment::Loss(1.0)));
+    let has_ended = |cluster: &Cluster| cluster.get_replay_end(replay).is_some();
+    cluster.simulation.wait_until("the replay has ended", 12 * SECOND, has_ended);
+    assert_eq!(cluster.wait_for_results(&[replay])[0].message_count, 100);
+    cluster.simulation.finish_run();
+}

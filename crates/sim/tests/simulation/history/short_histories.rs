@@ -1,6 +1,8 @@
 //! One daemon's limits are no evidence that the messages of unreachable holders have expired (bug 4361),
 //! and a real expiry causes no wait.
 
+mod random_limits;
+
 use super::verdicts::{assert_replays_outlast_fault, build_inbound_fault};
 use super::*;
 

@@ -181,7 +181,6 @@ fn large_drain_on_a_short_path_is_complete() {
 
 /// Bug 4623.
 #[test]
-#[should_panic(expected = "the drain is incomplete")]
 fn large_drain_on_a_long_path_is_complete() {
     drain_large_replay(80 * MILLISECOND);
 }
