@@ -16,7 +16,7 @@ DIRECTORY = Path(__file__).resolve().parent
 SCRIPT_PATHS = sorted([*DIRECTORY.glob("bug_*.py"), *DIRECTORY.glob("fixed_*.py")])
 CORES_PER_SCRIPT, SCRIPT_TIMEOUT_S, MAX_ATTEMPT_COUNT = 4, 240, 3
 # The verdicts of the other scripts depend on timing, so they may pass.
-DETERMINISTIC_BUGS = {"306", "3206"}
+DETERMINISTIC_BUGS = {"306"}
 
 
 class BrokenPromiseError(Exception):
