@@ -1,4 +1,4 @@
-# 1423: an event loop's first late iteration gets only one socket buffer (open)
+# 1423: an event loop's first late iteration got only one socket buffer
 
 **Found by** an independent test of the fix of [1310](bug-1310-event-loop-reader-evicted.md) (a model), with the script `event_loop_reader_evicted`.
 
@@ -10,4 +10,12 @@
 
 **Rejected on paper.** An initial budget would only postpone the first skipped wait. An idle loop reads at each heartbeat, so only a gap above 1 s shows lateness with the default timeouts, and the iterations of this bug are not longer.
 
-**Test.** `first_late_iteration_of_an_event_loop_waits_for_a_refill` is expected to fail.
+**Fix.** The library still does not wait. It reports the skipped wait with a WINDOW that repeats its last value, and the daemon [excuses](excused-bytes.md) the events that then wait, up to the limit.
+The next iteration has the budget to take them all. An earlier daemon ignores that frame.
+
+The application's position alone was rejected on paper: a loop that has emptied its socket reports the same positions as a slow reader that takes 512 KiB each second.
+
+**Cost.** One write of 13 bytes for each skipped wait. Such a client can hold twice its limit until it has kept up for 5 s.
+
+**Tests.** `event_loop_that_misses_its_first_refill_stays_connected` fails without the report. It replaces an expected failure that required the wait of the failed attempt.
+`missed_refills_add_at_most_the_limit_to_a_backlog` checks the bound.

@@ -44,6 +44,12 @@ pub fn is_writable(stream: &UnixStream) -> bool {
     poll_socket(stream, PollFlags::OUT, Duration::ZERO)
 }
 
+fn write_window(stream: &UnixStream, consumed_bytes: u64) -> Result<usize, Errno> {
+    let mut frame = Vec::new();
+    Window { consumed_bytes }.write(&mut frame);
+    rustix::net::send(stream, &frame, SendFlags::NOSIGNAL)
+}
+
 /// Reads once, and appends the descriptors that accompany the bytes to `descriptors`.
 pub fn read_with_descriptors(
     stream: &UnixStream,
@@ -140,11 +146,18 @@ impl SocketChannel {
 
     /// Returns whether the daemon has announced more bytes, and has then written some within [`REFILL_TIMEOUT`].
     pub fn wait_for_refill(&mut self, stream: &UnixStream, has_event_loop: bool) -> bool {
-        self.is_refill_due
+        let had_skipped = self.refill_policy.refill_skipped_at.is_some();
+        let is_refilled = self.is_refill_due
             && self.refill_policy.wait_for_refill(has_event_loop, |timeout| {
                 self.is_refill_due = false;
                 poll_socket(stream, PollFlags::IN, timeout)
-            })
+            });
+        if !had_skipped && self.refill_policy.refill_skipped_at.is_some() && self.next_window_bytes != u64::MAX {
+            // A repeated value reports the skipped wait, so that the waiting events do not count against the limit.
+            // A full socket has requests that the daemon does not read, and an ended one needs no report.
+            _ = write_window(stream, self.next_window_bytes - WINDOW_UPDATE_BYTES);
+        }
+        is_refilled
     }
 
     /// Returns the next event frame. [`SocketChannel::poll_frame`] must have returned true.
@@ -262,9 +275,7 @@ impl SocketChannel {
     fn write_window_if_due(&mut self, stream: &UnixStream) {
         let consumed_bytes = self.stream_bytes - self.events.get_size() as u64;
         if consumed_bytes >= self.next_window_bytes {
-            let mut frame = Vec::new();
-            Window { consumed_bytes }.write(&mut frame);
-            self.next_window_bytes = match rustix::net::send(stream, &frame, SendFlags::NOSIGNAL) {
+            self.next_window_bytes = match write_window(stream, consumed_bytes) {
                 Ok(_) => consumed_bytes + WINDOW_UPDATE_BYTES,
                 Err(Errno::PIPE) => u64::MAX,
                 Err(_) => self.next_window_bytes,
@@ -406,20 +417,6 @@ mod tests {
             assert!(!channel.wait_for_refill(&stream, true));
         }
         assert_eq!(channel.refill_policy.wait_budget, Duration::ZERO);
-    }
-
-    /// Bug 1423.
-    #[test]
-    #[should_panic(expected = "the iteration ends at the empty socket")]
-    fn first_late_iteration_of_an_event_loop_waits_for_a_refill() {
-        let (mut channel, stream, mut daemon_stream) = create_channel();
-        let mut frame = Vec::new();
-        ControlFrame::Backlog(true).write(&mut frame);
-        daemon_stream.write_all(&frame).unwrap();
-        channel.read_at -= Duration::from_secs(1);
-        assert!(!channel.poll_frame(&stream));
-        daemon_stream.write_all(&frame).unwrap();
-        assert!(channel.wait_for_refill(&stream, true), "the iteration ends at the empty socket");
     }
 
     #[test]

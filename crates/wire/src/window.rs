@@ -20,6 +20,9 @@ pub fn compute_max_buffered_bytes(receive_limit_bytes: usize) -> usize {
 }
 
 /// Moves the start of a connection's receive window. It has no cost, and is no request.
+///
+/// A frame that repeats the previous value reports a *missed refill*: the application has found no event while the daemon
+/// had announced more, and has not waited for those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
     /// The bytes that the client has read after the welcome frame, less those of the events that it still buffers.

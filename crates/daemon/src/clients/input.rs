@@ -63,14 +63,14 @@ impl SocketInput {
         self.buffer.consume(frame_bytes)
     }
 
-    /// Returns the highest `consumed_bytes` in the frames that are complete since the last call, or 0. They stay queued.
-    pub fn scan_window_frames(&mut self) -> u64 {
-        let mut consumed_bytes = 0;
+    /// Passes the window frames that are complete since the last call to `handle_window`. They stay queued.
+    pub fn scan_window_frames(&mut self, mut handle_window: impl FnMut(Window)) {
         while let Some(frame) = peek_frame(&self.buffer.get_bytes()[self.scanned_bytes..]) {
-            consumed_bytes = consumed_bytes.max(Window::decode(frame).map_or(0, |window| window.consumed_bytes));
+            if let Ok(window) = Window::decode(frame) {
+                handle_window(window);
+            }
             self.scanned_bytes += frame.len();
         }
-        consumed_bytes
     }
 }
 

@@ -55,6 +55,8 @@ pub struct Backlog {
     pub socket_buffer_bytes: u64,
     /// The application's position, if its library reports one. It advances while the library has events buffered.
     pub consumed_bytes: u64,
+    /// How often the application has found its socket empty while events waited here.
+    pub missed_refill_count: u64,
     /// Whether the unread events wait for the reader, and not for the daemon's copies.
     pub awaits_reader: bool,
 }
@@ -123,7 +125,8 @@ impl ReaderLag {
 
     fn has_exceeded_stall_timeout(&self) -> bool {
         let (Backlog { unread_bytes, limit_bytes, .. }, credit) = (self.backlog, self.excused.credit);
-        let timeout = self.excused.max_delay + if credit.has_view { FIRST_READ_TIMEOUT } else { MIN_ALLOWED_LAG };
+        let has_long_timeout = credit.has_view || self.excused.missed_refill_bytes > 0;
+        let timeout = self.excused.max_delay + if has_long_timeout { FIRST_READ_TIMEOUT } else { MIN_ALLOWED_LAG };
         if self.has_read {
             // A library that has read a burst ahead takes nothing until its application has caught up.
             return self.over_limit_stall_time > timeout + self.excused.measure_pauses(self.paused_time_at_read)

@@ -124,6 +124,7 @@ impl ReceiveQueue {
             limit_bytes: limit_bytes as u64,
             socket_buffer_bytes: socket_buffer_bytes as u64,
             consumed_bytes: window.map_or(0, |window| window.consumed_bytes),
+            missed_refill_count: window.map_or(0, |window| window.missed_refill_count),
             awaits_reader: has_unread_queue || self.deferred.is_blocked(),
         };
         check_reader_lag(&mut self.lag, clock, backlog)?;

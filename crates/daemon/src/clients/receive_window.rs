@@ -19,6 +19,8 @@ use super::output::Output;
 pub struct ReceiveWindow {
     /// The highest value in the client's window frames.
     pub consumed_bytes: u64,
+    /// How many of those frames have repeated that value.
+    pub missed_refill_count: u64,
     /// Whether the socket has bytes that the daemon cannot read now. They can include a window frame.
     is_input_stalled: bool,
     /// The size of the client's own messages among the deferred frames whose copy has not started.
@@ -99,7 +101,10 @@ impl ClientServer {
         if let (Input::Socket(input), Output::Socket(output)) = (input, output)
             && let Some(window) = &mut output.window
         {
-            window.consumed_bytes = window.consumed_bytes.max(input.scan_window_frames());
+            input.scan_window_frames(|frame| {
+                window.missed_refill_count += u64::from(frame.consumed_bytes == window.consumed_bytes);
+                window.consumed_bytes = window.consumed_bytes.max(frame.consumed_bytes);
+            });
         }
     }
 

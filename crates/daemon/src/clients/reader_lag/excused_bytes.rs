@@ -4,7 +4,7 @@
 //! least as many arrive within D of the delay's end. So the excuse is the largest *burst*: the delayed bytes in a sliding window of
 //! that length. It is a maximum and not a sum, so recurring or lasting delays keep no slower reader.
 //!
-//! Two costs do add up, because the reader gets no idle time in return: pauses of its daemon, and state views.
+//! Three costs add to it, because the reader gets no idle time in return: pauses of its daemon, state views, and a missed refill.
 
 use std::time::Duration;
 
@@ -64,6 +64,8 @@ pub struct ExcusedBytes {
     pub max_delay: Duration,
     /// The `running_time` at which a delay began or the excuse grew.
     pub extended_at: Duration,
+    /// The most that waited here when the application found its socket empty, up to the limit. It waits for one more poll.
+    pub missed_refill_bytes: u64,
     max_burst_bytes: u64,
     /// The total of the recent bytes that were unread when a delay became known. Its report can follow its first events.
     late_reported_bytes: u64,
@@ -106,6 +108,13 @@ impl ExcusedBytes {
             let unexcused_bytes = previous.unread_bytes.saturating_sub(self.get_byte_count(clock, previous));
             self.late_reported_bytes += unexcused_bytes.min(recent_bytes - self.count_window_bytes(previous));
         }
+        let refill_bytes = previous.unread_bytes.min(previous.limit_bytes);
+        if backlog.missed_refill_count > previous.missed_refill_count
+            && refill_bytes > self.missed_refill_bytes
+            && previous.unread_bytes <= previous.limit_bytes + self.get_byte_count(clock, previous)
+        {
+            (self.missed_refill_bytes, self.extended_at) = (refill_bytes, clock.running_time);
+        }
         let burst_bytes = self.count_window_bytes(backlog);
         if is_new_delay
             || clock.delay > self.max_delay
@@ -137,7 +146,7 @@ impl ExcusedBytes {
         let pause_bytes = (taken_bytes as f64 * paused_time.div_duration_f64(running_time)) as u64;
         let other_burst_bytes =
             (self.count_burst_bytes(backlog) - baseline.burst_bytes).saturating_sub(self.max_burst_bytes);
-        self.credit.byte_count + self.max_burst_bytes + pause_bytes.min(other_burst_bytes)
+        self.credit.byte_count + self.missed_refill_bytes + self.max_burst_bytes + pause_bytes.min(other_burst_bytes)
     }
 
     pub fn forget_pauses(&mut self, clock: DeliveryClock, backlog: &Backlog) {
@@ -147,7 +156,7 @@ impl ExcusedBytes {
 
     /// Keeps only the burst of the present window.
     pub fn forget_bursts(&mut self, clock: DeliveryClock, backlog: &Backlog) {
-        self.credit = ViewCredit::default();
+        (self.credit, self.missed_refill_bytes) = (ViewCredit::default(), 0);
         self.max_delay = clock.delay;
         self.max_burst_bytes = self.count_window_bytes(backlog);
     }

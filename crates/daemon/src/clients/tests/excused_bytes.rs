@@ -120,6 +120,39 @@ fn steady_joins_keep_no_slower_reader() {
     }
 }
 
+/// Bug 1423. The events of each iteration have 6 MB, and the first one ends at the empty socket.
+#[test]
+fn event_loop_that_misses_its_first_refill_stays_connected() {
+    for iteration_time in [SECOND / 2, SECOND, 4 * SECOND] {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 1);
+        for _ in 0..2 {
+            for _ in 0..50 {
+                fixture.deliver_messages(&mut readers, 10_000, 120_000);
+                fixture.run_iterations(iteration_time / 50);
+            }
+            readers[0].receive_messages(u64::MAX).unwrap();
+        }
+        fixture.drain_reader(&mut readers[0]);
+    }
+}
+
+/// The reader takes one socket buffer in every 0.2 s, and its group has 10 MB/s.
+#[test]
+fn missed_refills_add_at_most_the_limit_to_a_backlog() {
+    let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    while readers[0].receive_messages(u64::MAX).is_ok() {
+        let unread_bytes = 10_000 * (readers[0].delivered_count - readers[0].received_count) as usize;
+        assert!(unread_bytes < 17 * MIB, "unread_bytes = {unread_bytes}");
+        fixture.deliver_messages(&mut readers, 10_000, 2_000_000);
+        fixture.run_iterations(SECOND / 5);
+        if !fixture.is_connected(&readers[0]) {
+            return;
+        }
+    }
+}
+
 /// The open rest of bug 2201. The group has 10 MB/s, and its origin does not report a delay of 0.4 s.
 #[test]
 #[should_panic(expected = "the fast reader is disconnected")]
