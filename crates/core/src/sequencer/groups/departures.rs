@@ -207,11 +207,11 @@ impl Sequencer {
             sorted_keys.extend(departure.keys.iter().rev());
             sorted_keys.sort_by_cached_key(|key| Reverse(self.connections.get(key).map_or(0, BTreeSet::len)));
         }
-        // The first slot varies, or a steady supply of keys with low slots would starve the others.
-        let is_shared = departure.cause & SHARED_FLAG != 0;
-        let first_key = ((self.position % self.daemons.len().max(1) as u64) as Slot * Slot::from(is_shared), 0);
+        // The slots take turns from a varying first one, so that no daemon waits for the connections of another.
+        let is_rotating = self.get_settings().protocol_version >= MERGED_DEPARTURE_VERSION;
+        let mut next_slot = (self.position % self.daemons.len().max(1) as u64) as Slot * Slot::from(is_rotating);
         while let Some(&key) =
-            sorted_keys.last().or(departure.keys.range(first_key..).next()).or(departure.keys.first())
+            sorted_keys.last().or(departure.keys.range((next_slot, 0)..).next()).or(departure.keys.first())
         {
             match self.connections.get(&key).and_then(BTreeSet::first).cloned() {
                 None => {
@@ -219,7 +219,10 @@ impl Sequencer {
                     completed_keys.extend(departure.keys.take(&key));
                 }
                 Some(_) if cost >= max_cost => break,
-                Some(name) => cost += self.remove_departed_members(departure, &name),
+                Some(name) => {
+                    cost += self.remove_departed_members(departure, &name);
+                    next_slot = (key.0 + 1) * Slot::from(is_rotating);
+                }
             }
         }
         completed_keys

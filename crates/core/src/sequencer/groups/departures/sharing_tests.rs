@@ -4,7 +4,8 @@ use super::tests::{admit_daemon, join_group, take_views};
 use super::*;
 use crate::format::dynamic_settings::DynamicSettings;
 use crate::format::host_list::HostList;
-use crate::format::record::encode_disconnects;
+use crate::format::record::{StateChange, encode_disconnects};
+use crate::format::status::RemovalReason;
 use crate::sequencer::GenerationSettings;
 
 const DAEMON_COUNT: Slot = 128;
@@ -34,6 +35,21 @@ fn large_connection_and_one_beyond_the_limit_take_a_whole_first_step() {
     let shared_count = MAX_SHARED_MEMBERSHIP_COUNT / FIRST_STEP_COST + 1;
     let divided_cost = TOTAL_FIRST_STEP_COST / usize::from(DAEMON_COUNT);
     assert_eq!(view_counts, [vec![divided_cost; shared_count], vec![FIRST_STEP_COST; 69 - shared_count]].concat());
+}
+
+/// Bug 4701. The large daemon has too many connections for the order by their sizes.
+#[test]
+fn small_daemon_departs_before_a_large_one_in_a_lower_slot() {
+    let mut sequencer = build_sequencer();
+    for (slot, connection_count) in [(5, 2 * MAX_DISCONNECT_COUNT as u64), (6, 150)] {
+        for (id, index) in (0..connection_count).flat_map(|id| (0..20).map(move |index| (id, index))) {
+            join_group(&mut sequencer, slot, (u64::from(slot) << 40) + id, &format!("{slot}-{id}-{index}"));
+        }
+        sequencer.change_state(StateChange::Remove(RemovalReason::Restart), &DaemonSet::from_slot(slot));
+    }
+    assert!(sequencer.is_slot_departing(6));
+    (0..2 * 150 * 20 / LATER_STEP_COST + 1).for_each(|_| sequencer.continue_departures());
+    assert_eq!([5, 6].map(|slot| sequencer.is_slot_departing(slot)), [true, false]);
 }
 
 #[test]
