@@ -352,6 +352,8 @@ impl Timeouts {
     pub const HISTORY_READ_TIMEOUT: Timeout = Timeout::from_millis(40);
     /// How long a read waits for a replica to apply its positions.
     pub const HISTORY_APPLY_WAIT: Timeout = Timeout::from_millis(30);
+    /// The longest time for which the next round waits until the readers have taken the result of a slow one.
+    pub const HISTORY_RESULT_WAIT: Timeout = Timeout::from_millis(400);
     /// How long a range stays incomplete, although every daemon answers, before it counts as lost.
     pub const HISTORY_LOSS_WAIT: Timeout = Timeout::from_millis(1000);
     /// Between the repetitions of an offer, and the silence after which it goes to another daemon.

@@ -74,7 +74,7 @@ pub(super) struct Round {
     pub reads: Vec<Read>,
     /// Those of the complete reads.
     path_samples: Vec<PathSample>,
-    started_at: Time,
+    pub started_at: Time,
     has_complete_directory: bool,
     chain_sum: u64,
     last_message_position: Option<u64>,

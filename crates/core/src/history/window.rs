@@ -64,7 +64,7 @@ pub(super) struct Window {
     /// The last late step. Only later requests show the effect of the present size.
     late_at: Time,
     /// The last timeout that has reduced the window.
-    timeout_at: Time,
+    pub timeout_at: Time,
     /// Whether the last halving has shortened the delay. The window then grows slowly.
     is_near_capacity: bool,
 }

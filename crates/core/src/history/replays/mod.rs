@@ -77,6 +77,8 @@ pub(crate) struct Replays {
     round_number: u64,
     /// The result of the round with `round_number`, until the next one starts.
     messages: Option<Messages>,
+    /// Until this time, the next round waits for the replays that have paused in that result.
+    kept_until: Time,
     /// The size of the last result, for each position and each replay.
     density: f64,
     search: Option<OldestSearch>,
@@ -101,6 +103,7 @@ impl Default for Replays {
             round: None,
             round_number: 0,
             messages: None,
+            kept_until: Time(0),
             density: 0.0,
             search: None,
             round_at: Time::NEVER,
@@ -242,6 +245,10 @@ impl Replays {
             })
             && let Some((round, purpose)) = self.round.take()
         {
+            // After a timeout, a repetition for a paused reader would take about as long again, so the wait costs no more.
+            let wait = (context.now - round.started_at).min(context.get_duration(Timeouts::HISTORY_RESULT_WAIT));
+            let is_costly = result.is_ok() && self.window.timeout_at > round.started_at;
+            self.kept_until = if is_costly { context.now + wait } else { Time(0) };
             self.finish_round(context, environment, (round.get_span(), purpose), result);
         }
         if self.has_results {
@@ -306,6 +313,10 @@ impl Replays {
             }
             return;
         };
+        let is_paused = |replay: &Replay| replay.round_number == self.round_number && replay.max_page_bytes == 0;
+        if self.replays.values().any(is_paused) && !context.check_deadline(self.kept_until) {
+            return;
+        }
         if !self.poll_directory(context, environment, outbox, leader) {
             return;
         }

@@ -120,3 +120,35 @@ fn sources_that_fall_silent_together_cost_one_timeout() {
     assert_eq!(cluster.wait_for_results(&[replay])[0].message_count, 100);
     cluster.simulation.finish_run();
 }
+
+/// Replays 10 MB at 2% loss to clients that pause within each round, and returns the bytes that the sources have sent.
+/// The first `stalled_count` clients read nothing.
+fn replay_on_lossy_path(reader_count: u64, stalled_count: u64) -> u64 {
+    let mut cluster = start_filled_cluster(1, 1000);
+    let host = cluster.list_hosts(Role::Leaf)[1];
+    let delay = Impairment::Delay { probability: 1.0, min: 4 * MILLISECOND, max: 4 * MILLISECOND };
+    for impairment in [delay, Impairment::Loss(0.02)] {
+        cluster.simulation.cluster.inject_fault(super::verdicts::build_inbound_fault(&[host], impairment));
+    }
+    let replays = Vec::from_iter((0..reader_count).map(|index| {
+        let replay = cluster.start_replay(host, Some(cluster.cursor), &["g"]);
+        let bytes_per_second = if index < stalled_count { 1 } else { (20 + 2 * index) * 1_000_000 };
+        cluster.simulation.cluster.set_replay_pace(replay, 512 << 10, bytes_per_second);
+        replay
+    }));
+    let results = cluster.wait_for_results(&replays[stalled_count as usize..]);
+    assert!(results.iter().all(|result| result.message_count == 1000), "{results:?}");
+    (0..18).map(|host| cluster.get_counters(host).history_sent_bytes).sum()
+}
+
+/// Bug 4602.
+#[test]
+fn readers_with_small_pages_share_the_rounds_of_a_lossy_path() {
+    let (single_bytes, shared_bytes) = (replay_on_lossy_path(1, 0), replay_on_lossy_path(4, 0));
+    assert!(shared_bytes < 3 * single_bytes / 2, "single_bytes = {single_bytes}, shared_bytes = {shared_bytes}");
+}
+
+#[test]
+fn stalled_reader_does_not_block_the_rounds_of_a_lossy_path() {
+    replay_on_lossy_path(2, 1);
+}

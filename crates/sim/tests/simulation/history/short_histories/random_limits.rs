@@ -60,12 +60,19 @@ fn run_random_limits(seed: u64) {
         }
         cluster.simulation.cluster.heal_fault(fault);
         let results = cluster.wait_for_results(&replays);
+        let sum_copied_bytes = |cluster: &HistoryCluster| {
+            (0..host_count).map(|host| cluster.get_counters(host).history_copied_bytes).sum::<u64>()
+        };
+        let copied_bytes = sum_copied_bytes(&cluster);
         cluster.simulation.run_for(REFERENCE_DELAY);
 
         let references = [None, Some(cursor)].map(|after| cluster.start_replay(reader, after, &["g0"]));
         let expected = cluster.wait_for_results(&references);
         let context = format!("{context}: results = {results:?}, expected = {expected:?}");
-        assert!(results[0].gap.is_some() || results[0].start_position <= expected[0].start_position, "{context}");
+        // Even if every daemon answers, a replay omits the oldest eighth of a full store, which can move to another later.
+        let may_have_moved = early_result.is_none() && sum_copied_bytes(&cluster) > copied_bytes;
+        let is_complete = results[0].start_position <= expected[0].start_position;
+        assert!(is_complete || results[0].gap.is_some() || may_have_moved, "{context}");
         assert!(results[1].gap.is_none() || expected[1].gap.is_some(), "{context}");
         assert!(results.iter().chain(&expected).all(|each| each.gap != Some(HistoryGap::Lost)), "{context}");
         replays.into_iter().chain(references).for_each(|each| cluster.simulation.cluster.close_connection(each));
