@@ -57,6 +57,10 @@ pub(crate) fn read_chunk(
             break;
         };
         item.write(&mut frames, payload);
+        // A valid offset is within the first item. Another one could have the whole backlog encoded.
+        if frames.len() <= cursor.offset {
+            return None;
+        }
     }
     let bytes = frames.get(cursor.offset..end.min(frames.len())).filter(|bytes| !bytes.is_empty())?;
     Some(ItemChunk { cursor, bytes: bytes.to_vec() })
@@ -136,5 +140,48 @@ impl ItemRecovery {
         let request =
             ItemRequest { cursor: self.update_cursor(delivery, incarnation), item_epoch: ring.epoch, member_epoch };
         context.broadcast_control(&destinations, &Control::ItemRequest(request));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::datagram::Identity;
+    use crate::format::descriptor::{PayloadId, PayloadRef};
+    use crate::format::host_list::HostList;
+    use crate::format::record::ControlRecord;
+    use crate::sequencer::Sequencer;
+
+    struct NoPayloads;
+
+    impl PayloadSource for NoPayloads {
+        fn get_payload(&self, _: PayloadId) -> Option<&[u8]> {
+            None
+        }
+
+        fn request_payload(&mut self, _: &PayloadRef) -> bool {
+            false
+        }
+
+        fn is_lost(&self, _: PayloadId) -> bool {
+            false
+        }
+    }
+
+    /// Bug 4803.
+    #[test]
+    fn offset_beyond_the_first_item_gets_no_chunk() {
+        let mut replicated = ReplicatedState::new(Sequencer::new(1, 0, HostList::new(&[])), 0, 0, Default::default());
+        replicated.sequencer.apply_control(ControlRecord::Admit(Identity::build_for_test(1)));
+        replicated.store.push_items(replicated.sequencer.effects.items.take_items());
+        let read_bytes = |offset| {
+            read_chunk(&replicated, &mut NoPayloads, ItemCursor { incarnation: 1, position: 0, offset })
+                .map(|chunk| chunk.bytes)
+        };
+        let bytes = read_bytes(0).unwrap();
+        let frame_bytes = peek_frame(&bytes).unwrap().len();
+        assert!(frame_bytes < bytes.len());
+        assert_eq!(read_bytes(frame_bytes - 1).as_deref(), Some(&bytes[frame_bytes - 1..]));
+        assert_eq!(read_bytes(frame_bytes), None);
     }
 }
