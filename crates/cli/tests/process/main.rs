@@ -20,6 +20,7 @@ mod maintenance;
 mod messaging;
 mod monitoring;
 mod network_changes;
+mod query_bursts;
 mod reloads;
 mod resumption;
 mod send_arguments;

@@ -5,6 +5,7 @@
 
 mod accepted_file;
 mod addresses;
+mod client_listing;
 mod control;
 mod cpu_sampler;
 mod crash_marker;
@@ -40,6 +41,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::accepted_file::AcceptedFile;
+use self::client_listing::ClientListings;
 use self::crash_marker::CrashMarker;
 use self::election_file::ElectionFile;
 use self::generation_file::GenerationFile;
@@ -83,6 +85,7 @@ pub struct EventLoop {
     clients: ClientServer,
     calls: CallQueue,
     group_listings: GroupListings,
+    client_listings: ClientListings,
     surveys: Surveys,
     history: History,
     priority: Priority,
@@ -177,6 +180,7 @@ impl EventLoop {
             clients,
             calls: CallQueue::new()?,
             group_listings: GroupListings::default(),
+            client_listings: ClientListings::default(),
             surveys: Surveys::default(),
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),

@@ -19,6 +19,7 @@ impl EventLoop {
         while let Some(query) = self.clients.take_query() {
             match serde_json::from_slice(&query.body).context("invalid query") {
                 Ok(Query::Groups) => self.group_listings.add_query(query),
+                Ok(Query::Clients) => self.client_listings.queries.push_back(query),
                 Ok(Query::Survey(topic)) => self.add_survey(query, topic),
                 body => {
                     let result = body.and_then(|body| self.execute_query(body, &query));
@@ -29,6 +30,7 @@ impl EventLoop {
         if self.surveys.has_work() {
             self.poll_surveys();
         }
+        self.answer_client_query();
         self.group_listings.continue_reply(&self.node, &mut self.clients);
         if self.group_listings.has_work() {
             self.node_deadline = Time(0);
@@ -42,8 +44,9 @@ impl EventLoop {
     fn execute_query(&mut self, body: Query, query: &crate::clients::Query) -> anyhow::Result<Reply> {
         Ok(match body {
             Query::Status => Reply::Status(Box::new(self.get_status_report())),
-            Query::Groups | Query::Survey(_) => unreachable!("their replies take several iterations"),
-            Query::Clients => Reply::Clients(self.clients.list_clients()),
+            Query::Groups | Query::Clients | Query::Survey(_) => {
+                unreachable!("their replies can take several iterations")
+            }
             Query::Metrics => Reply::Metrics(Box::new(self.get_metrics())),
             Query::StopCluster => {
                 let uid = self.clients.require_owner(query)?;
