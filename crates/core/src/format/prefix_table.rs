@@ -1,6 +1,8 @@
 //! Prefix subscriptions, indexed for matching. See `journal/prefix-subscriptions.md`.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::HashMap;
 use ordercast_wire::limits::{DAEMON_GROUP, DIRECT_ADDRESS_PREFIX};
@@ -8,7 +10,12 @@ use ordercast_wire::subscription::Prefix;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::format::routing::GroupName;
+use crate::format::group_table::GroupTable;
+
+/// This many lookups take as long as one delivery to a client.
+pub(crate) const LOOKUPS_PER_DELIVERY: usize = 16;
+/// What [`PrefixTable::update_value`] counts.
+const UPDATE_LOOKUP_COUNT: usize = 32;
 
 /// A [`Prefix`] that owns its text.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,14 +98,16 @@ struct Sharding<T> {
 /// Maps prefixes to values. A match takes one lookup for each distinct length, however many prefixes have that length.
 pub(crate) struct PrefixTable<T> {
     /// Each list is ascending in `shard_count`.
-    shardings_by_text: HashMap<GroupName, SmallVec<[Sharding<T>; 1]>>,
+    shardings_by_text: GroupTable<SmallVec<[Sharding<T>; 1]>>,
     /// Each length of a text, ascending, with the number of texts that have it.
     text_counts: Vec<(usize, usize)>,
+    /// See [`Self::take_lookup_count`]. One thread uses a table, and the type only keeps it `Sync`.
+    lookup_count: AtomicUsize,
 }
 
 impl<T> Default for PrefixTable<T> {
     fn default() -> Self {
-        Self { shardings_by_text: HashMap::new(), text_counts: Vec::new() }
+        Self { shardings_by_text: GroupTable::default(), text_counts: Vec::new(), lookup_count: AtomicUsize::new(0) }
     }
 }
 
@@ -108,16 +117,41 @@ impl<T: Default> PrefixTable<T> {
         self.text_counts.is_empty()
     }
 
+    /// Returns the work of [`Self::for_each_match`] and [`Self::update_value`] since the last call.
+    #[inline]
+    pub fn take_lookup_count(&self) -> usize {
+        let lookup_count = self.lookup_count.load(Relaxed);
+        self.lookup_count.store(0, Relaxed);
+        lookup_count
+    }
+
+    #[inline]
+    pub fn count_lengths(&self) -> usize {
+        self.text_counts.len()
+    }
+
+    /// Returns an upper bound of the lookups that a match of `name` takes, and itself takes one for each length.
+    pub fn estimate_lookup_count(&self, name: &[u8]) -> usize {
+        self.iterate_texts(name).map(|text| self.shardings_by_text.find_group(text).map_or(1, SmallVec::len)).sum()
+    }
+
+    /// Iterates over the starts of `name` that have the length of a text.
+    #[inline]
+    fn iterate_texts<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.text_counts.iter().map_while(|&(length, _)| name.get(..length))
+    }
+
     /// Counts the values of `shard_count` that the table has for the text of `prefix`, except that of `prefix`.
     pub fn count_other_shardings(&self, prefix: &OwnedPrefix) -> usize {
-        let shardings = self.shardings_by_text.get(prefix.prefix.as_bytes()).into_iter().flatten();
+        let shardings = self.shardings_by_text.find_group(prefix.prefix.as_bytes()).into_iter().flatten();
         shardings.filter(|sharding| sharding.shard_count != prefix.shard_count).count()
     }
 
     /// Calls `update` with the value of `prefix`, or else a default. The table keeps the value if that returns true.
     pub fn update_value(&mut self, prefix: &OwnedPrefix, update: impl FnOnce(&mut T) -> bool) {
         let (text, shard_count) = (prefix.prefix.as_bytes(), prefix.shard_count);
-        let shardings = self.shardings_by_text.entry(text.into()).or_default();
+        self.lookup_count.fetch_add(UPDATE_LOOKUP_COUNT, Relaxed);
+        let shardings = self.shardings_by_text.find_or_insert_group(text, SmallVec::new);
         let had_text = !shardings.is_empty();
         let index = shardings.binary_search_by_key(&shard_count, |each| each.shard_count).unwrap_or_else(|index| {
             shardings.insert(index, Sharding { shard_count, values: Shards::List(SmallVec::new()) });
@@ -132,7 +166,7 @@ impl<T: Default> PrefixTable<T> {
         }
         let has_text = !shardings.is_empty();
         if !has_text {
-            self.shardings_by_text.remove(text);
+            self.shardings_by_text.remove_group(text);
         }
         match self.text_counts.binary_search_by_key(&text.len(), |&(length, _)| length) {
             _ if had_text == has_text => {}
@@ -146,10 +180,13 @@ impl<T: Default> PrefixTable<T> {
     /// Calls `visit` with the value of each prefix that [matches](Prefix::matches_group) the group `name`.
     #[inline]
     pub fn for_each_match(&self, name: &[u8], mut visit: impl FnMut(&T)) {
+        let mut lookup_count = self.lookup_count.load(Relaxed);
         _ = self.try_for_each_lookup(name, |value| {
+            lookup_count = lookup_count.wrapping_add(1);
             value.into_iter().for_each(&mut visit);
             ControlFlow::<()>::Continue(())
         });
+        self.lookup_count.store(lookup_count, Relaxed);
     }
 
     /// Like [`Self::for_each_match`], but also calls `visit` for each lookup without a match, so that it can count the work.
@@ -163,8 +200,8 @@ impl<T: Default> PrefixTable<T> {
             return ControlFlow::Continue(());
         }
         let mut checksum = None;
-        for text in self.text_counts.iter().map_while(|&(length, _)| name.get(..length)) {
-            let Some(shardings) = self.shardings_by_text.get(text) else {
+        for text in self.iterate_texts(name) {
+            let Some(shardings) = self.shardings_by_text.find_group(text) else {
                 visit(None)?;
                 continue;
             };
@@ -236,10 +273,13 @@ mod tests {
             let mut matches = Vec::new();
             table.for_each_match(name.as_bytes(), |value| matches.extend(value.clone()));
             matches.sort();
+            table.take_lookup_count();
+            table.for_each_match(name.as_bytes(), |_| {});
+            prop_assert!((matches.len()..=table.estimate_lookup_count(name.as_bytes())).contains(&table.take_lookup_count()));
             let expected = prefixes.iter().filter(|prefix| prefix.as_prefix().matches_group(&name));
             prop_assert_eq!(matches, Vec::from_iter(expected.cloned()));
             prefixes.iter().for_each(|prefix| table.update_value(prefix, |_| false));
-            prop_assert!(table.is_empty() && table.shardings_by_text.is_empty());
+            prop_assert!(table.is_empty() && table.shardings_by_text.count_groups() == 0);
         }
     }
 }

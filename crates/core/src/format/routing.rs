@@ -40,7 +40,13 @@ impl<'a> Route<'a> {
     /// `body` is the sender as a `Member`, then the `Content`.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Malformed> {
-        let (sender_id, mut reader) = split_member(body)?;
+        let (sender_id, reader) = split_member(body)?;
+        Self::decode_content(sender_id, reader)
+    }
+
+    /// `reader` has the start of the `Content`. The route omits the names that are incomplete.
+    #[inline]
+    pub fn decode_content(sender_id: u64, mut reader: Reader<'a>) -> Result<Self, Malformed> {
         let [service, group_count] = reader.read_array()?;
         Ok(Self { sender_id, is_safe: service == Service::Safe as u8, group_count, names: reader })
     }

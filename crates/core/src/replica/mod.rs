@@ -111,7 +111,7 @@ impl ReplicatedState {
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 context.counters.applied_record_count += 1;
                 self.entry_offset += record_bytes;
-                work_bytes += record_bytes;
+                work_bytes += record_bytes + self.sequencer.take_lookup_count();
             }
             work_bytes += self.sequencer.effects.items.estimate_work_bytes();
             context.counters.applied_item_count += self.sequencer.effects.items.count_items() as u64;

@@ -8,14 +8,14 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::Sequencer;
 use super::groups::ConnectionKey;
+use super::{DENSE_MEMBER_COUNT, Sequencer};
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::digest::Digest;
 use crate::format::connection_record::{ConnectionItem, ConnectionRecord, MAX_PREFIXES_PER_CONNECTION};
 use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::item::CONNECTION_ITEM;
-use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
+use crate::format::prefix_table::{LOOKUPS_PER_DELIVERY, OwnedPrefix, PrefixTable};
 use crate::format::routing::Route;
 use dense_prefixes::DensePrefixes;
 
@@ -116,6 +116,17 @@ impl Subscriptions {
         route.iterate_names().for_each(|name| self.index.table.for_each_match(name, &mut add_daemons));
     }
 
+    /// Returns the deliveries that take as long as matching `route` does on every replica, or 0 unless those are dense.
+    #[inline]
+    pub fn estimate_matching_cost(&self, route: Route) -> usize {
+        let (table, min_count) = (&self.index.table, DENSE_MEMBER_COUNT * LOOKUPS_PER_DELIVERY);
+        if usize::from(route.count_groups()) * table.count_lengths() * MAX_SHARDING_COUNT < min_count {
+            return 0;
+        }
+        let lookup_count = route.iterate_names().map(|name| table.estimate_lookup_count(name)).sum::<usize>();
+        if lookup_count < min_count { 0 } else { lookup_count / LOOKUPS_PER_DELIVERY }
+    }
+
     fn is_within_limits(&self, key: ConnectionKey, prefix: &OwnedPrefix) -> bool {
         let prefixes = self.prefixes_by_connection.get(&key);
         prefixes.is_some_and(|prefixes| prefixes.contains(prefix))
@@ -142,6 +153,12 @@ impl Subscriptions {
 }
 
 impl Sequencer {
+    /// Returns the work for prefixes since the last call. One lookup takes about as long as applying one byte.
+    #[inline]
+    pub fn take_lookup_count(&self) -> usize {
+        self.subscriptions.index.table.take_lookup_count()
+    }
+
     /// Indexes a bounded number of a decoded snapshot's subscriptions, from the connection `first_key` on. Returns the
     /// `first_key` of the next step, unless the index is complete.
     pub fn index_subscriptions(&mut self, first_key: ConnectionKey) -> Option<ConnectionKey> {

@@ -42,6 +42,7 @@ mod member_blame;
 mod member_replacement;
 mod membership_failures;
 mod modeled_faults;
+mod nested_prefixes;
 mod network_failures;
 mod omitted_pauses;
 mod open_bugs;

@@ -1,5 +1,6 @@
 //! The groups and prefixes that have a recipient on this daemon, and the delivery of their messages and views.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
@@ -17,7 +18,7 @@ use crate::clients::submission::ClientTable;
 use crate::format::datagram::Malformed;
 use crate::format::group_table::{GroupCursor, GroupTable};
 use crate::format::item::MemberStateChange;
-use crate::format::prefix_table::{OwnedPrefix, PrefixTable};
+use crate::format::prefix_table::{LOOKUPS_PER_DELIVERY, OwnedPrefix, PrefixTable};
 use crate::format::routing::{GroupName, Route, parse_direct_name};
 use crate::format::status::GroupStatus;
 use crate::{ClientKey, Output};
@@ -53,6 +54,14 @@ impl Recipient {
     fn select_client(&self, sender_id: u64) -> Option<ClientKey> {
         (self.receives_own_messages || self.connection_id != sender_id).then_some(self.client as ClientKey)
     }
+}
+
+/// Those of one prefix.
+#[derive(Default)]
+struct Subscribers {
+    recipients: Vec<Recipient>,
+    /// The last [`Groups::selection_count`] that has taken them, so that a message to many groups does that only once.
+    selection_number: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -109,7 +118,9 @@ pub(crate) struct Groups {
     /// They precede every further item.
     state_views: Option<StateViews>,
     /// The open connections that have subscribed to each prefix, and the prefixes of each of those.
-    subscribers: PrefixTable<Vec<Recipient>>,
+    subscribers: PrefixTable<Subscribers>,
+    /// The calls of [`Self::select_subscribers`].
+    selection_count: u64,
     prefixes_by_connection: HashMap<u64, BTreeSet<OwnedPrefix>>,
     pub(super) prefix_load: PrefixLoad,
 }
@@ -130,7 +141,7 @@ impl Groups {
     pub(super) fn add_subscription(&mut self, clients: &ClientTable, connection_id: u64, prefix: &OwnedPrefix) -> bool {
         let Some(recipient) = Recipient::new(clients, connection_id) else { return false };
         let is_new = self.prefixes_by_connection.entry(connection_id).or_default().insert(prefix.clone());
-        self.subscribers.update_value(prefix, |recipients| {
+        self.subscribers.update_value(prefix, |Subscribers { recipients, .. }| {
             recipients.extend(is_new.then_some(recipient));
             true
         });
@@ -140,7 +151,7 @@ impl Groups {
     /// Returns whether the connection had the subscription.
     pub(super) fn remove_subscription(&mut self, connection_id: u64, prefix: &OwnedPrefix) -> bool {
         self.prefix_load.restart_sample();
-        self.subscribers.update_value(prefix, |recipients| {
+        self.subscribers.update_value(prefix, |Subscribers { recipients, .. }| {
             recipients.retain(|recipient| recipient.connection_id != connection_id);
             !recipients.is_empty()
         });
@@ -203,25 +214,37 @@ impl Groups {
         Ok(selected.len())
     }
 
+    /// Returns the work of the prefix table since the last call, in deliveries.
+    #[inline]
+    pub(super) fn take_prefix_work(&self) -> usize {
+        self.subscribers.take_lookup_count() / LOOKUPS_PER_DELIVERY
+    }
+
     /// Attributes a message that also has members here to its prefix subscribers.
     fn record_dense_message(&mut self, route: Route, byte_count: usize) {
         let mut subscribers = SmallVec::new();
         if self.prefix_load.has_sample() {
-            route.iterate_names().for_each(|name| _ = self.select_subscribers(name, route.sender_id, &mut subscribers));
+            self.select_subscribers(route, &mut subscribers);
             subscribers.sort_unstable();
             subscribers.dedup();
         }
         self.prefix_load.record_dense_message(&subscribers, byte_count);
     }
 
-    /// Adds the clients with a prefix of the group `name` to `selected`, and returns the number of those prefixes.
+    /// Adds the clients with a prefix of a group of `route` to `selected`, and returns the number of those prefixes.
     #[inline]
-    fn select_subscribers(&self, name: &[u8], sender_id: u64, selected: &mut SmallVec<[ClientKey; 32]>) -> usize {
+    fn select_subscribers(&mut self, route: Route, selected: &mut SmallVec<[ClientKey; 32]>) -> usize {
+        if self.subscribers.is_empty() {
+            return 0;
+        }
+        self.selection_count += 1;
         let mut prefix_count = 0;
-        if !self.subscribers.is_empty() && !is_election_group(name) {
-            self.subscribers.for_each_match(name, |recipients| {
-                selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(sender_id)));
-                prefix_count += 1;
+        for name in route.iterate_names().filter(|name| !is_election_group(name)) {
+            self.subscribers.for_each_match(name, |Subscribers { recipients, selection_number }| {
+                if selection_number.replace(self.selection_count) != self.selection_count {
+                    selected.extend(recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
+                    prefix_count += 1;
+                }
             });
         }
         prefix_count
@@ -236,9 +259,8 @@ impl Groups {
         route: Route,
         selected: &mut SmallVec<[ClientKey; 32]>,
     ) -> Option<usize> {
-        let (mut source_count, mut member_count) = (0, None);
+        let (mut source_count, mut member_count) = (self.select_subscribers(route, selected), None);
         for name in route.iterate_names() {
-            source_count += self.select_subscribers(name, route.sender_id, selected);
             let previous_count = selected.len();
             if let Some(group) = self.groups.find_group_mut(name) {
                 group.message_count += 1;

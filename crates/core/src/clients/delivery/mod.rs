@@ -240,7 +240,7 @@ impl Delivery {
                         let frame = if is_release { &self.frame_buffer } else { frame };
                         self.bulk_share.record_item(&self.large_groups, frame, ITEM_WORK + item_work);
                         self.groups.prefix_load.record_item(ITEM_WORK + item_work);
-                        item_work
+                        item_work + self.groups.take_prefix_work()
                     }
                     None => self.groups.deliver_state_view(context.output, clients, &mut self.frame_buffer)?,
                 };

@@ -1,6 +1,8 @@
 //! Estimates the deliveries that a record will cause, before it is ordered. See `journal/large-fan-out.md`.
 
+use ordercast_wire::Reader;
 use ordercast_wire::frame::split_frame;
+use ordercast_wire::request::Service;
 use smallvec::SmallVec;
 
 use super::large_groups::DENSE_MEMBER_COUNT;
@@ -14,7 +16,7 @@ use crate::sequencer::Sequencer;
 pub(crate) struct FanOut {
     /// The deliveries of views, or those of a message on one daemon if its groups are dense together.
     pub delivery_count: usize,
-    /// The deliveries to dense groups on one daemon.
+    /// The deliveries to dense groups on one daemon. Both counts include the equivalent of many lookups of prefixes.
     pub dense_count: usize,
     /// Whether the record is part of a large message.
     pub is_fragment: bool,
@@ -80,6 +82,12 @@ impl Sequencer {
             })
         };
         Ok(match RecordType::decode(record_type)? {
+            // A message's content starts its second fragment. A payload that resembles one is only paced like it.
+            RecordType::Fragment if body.first().is_some_and(|&service| service <= Service::Safe as u8) => {
+                let route = Route::decode_content(0, Reader(body));
+                let dense_count = route.map_or(0, |route| self.subscriptions.estimate_matching_cost(route));
+                FanOut { delivery_count: dense_count, dense_count, is_fragment: true }
+            }
             RecordType::FirstFragment | RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
             RecordType::Message | RecordType::Claim => {
                 let route = Route::decode(body)?;
@@ -88,6 +96,7 @@ impl Sequencer {
                     1 => route.iterate_names().map(count_dense).sum(),
                     _ => self.count_dense_deliveries(route),
                 };
+                let delivery_count = delivery_count + self.subscriptions.estimate_matching_cost(route);
                 FanOut { delivery_count, dense_count: delivery_count, is_fragment: false }
             }
             record_type @ (RecordType::Join | RecordType::Leave) => {
