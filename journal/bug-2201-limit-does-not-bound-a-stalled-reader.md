@@ -18,6 +18,10 @@
 
 **Second fix.** After a known delay or a daemon's change of state, only the allowed lag bounded the backlog. It now overflows at the limit plus the [excused bytes](excused-bytes.md).
 
-**Open.** The burst of an unreported delay looks like this bug's own trigger to the reader's daemon, so a fix needs earlier reports. That was not tried. `burst_after_an_unreported_delay_evicts_no_fast_reader` is an expected failure.
+**Third fix.** The burst of an unreported delay has at most 0.5 s of the group's traffic. So the part of a backlog that the reader's recent rate does not explain is exempt from the overflow, up to 0.5 s of that rate.
+A stall in steady traffic has no such part, and this bug's own trigger has no earlier rate. Adding the exemption to the excused bytes failed `missed_refills_add_at_most_the_limit_to_a_backlog`, so the larger one counts.
+`burst_after_an_unreported_delay_evicts_no_fast_reader` fails without it, and `earlier_rate_of_a_reader_excuses_no_stall_and_no_larger_burst` checks the bound.
+
+**Limit.** If the delay falls in the first second of a group's traffic, the daemon cannot tell its burst from a sender's.
 
 **Test.** `stalled_reader_gets_a_backlog_that_overflows_only_after_a_delay`. The property test now checks the rule at each step above the limit, as the daemon does.

@@ -8,4 +8,4 @@
 
 **Fix.** The rule [excuses bytes](excused-bytes.md) instead of a time. That file has the attempts and the costs.
 
-**Tests.** `delay_without_a_burst_adds_nothing_to_the_backlog_of_a_stalled_reader` and `burst_adds_only_its_size_*` fail without the fix, with 50 MB and over 100 MB. They replace the expected failure.
+**Tests.** `delay_without_a_burst_adds_nothing_to_the_backlog_of_a_stalled_reader` and `burst_adds_only_its_size_*` fail without the fix, with 50 MB and over 100 MB. `tests/open_bugs/fixed_2903_stalled_reader_exceeds_receive_limit.py` has real daemons.

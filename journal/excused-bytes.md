@@ -45,4 +45,4 @@ After 12 s, the reader with nine tenths is behind by only 480 kB of its own, whi
 
 - A reader that takes nothing for 5 s after a burst has put it above its limit and 1 MiB is disconnected, as in 0.2.0. In 0.3.0 it had the whole delay.
 - A reader can exceed its limit by 1.25 s of views at any time. One that takes nothing has 5 s instead of 1 s after a view.
-- A connection's state is about 250 bytes larger, and each delivery updates one more counter.
+- A connection's state is about 300 bytes larger, and each delivery updates one more counter.

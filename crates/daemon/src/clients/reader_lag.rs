@@ -24,6 +24,8 @@ pub const MIN_ALLOWED_LAG: Duration = Duration::from_secs(1);
 const MIN_STALL_TIME: Duration = Duration::from_millis(20);
 /// A reader that a burst has put above its limit must begin to read within this time.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// An origin reports no shorter delay.
+const MAX_UNREPORTED_DELAY: Duration = Duration::from_millis(500);
 /// A smaller backlog does not overflow, because a delay that is too short for a report can exceed a small limit.
 const MIN_OVERFLOW_BYTES: u64 = 1 << 20;
 
@@ -85,10 +87,35 @@ impl Checkpoint {
     }
 }
 
+/// The rate at which a reader has taken events recently.
+#[derive(Clone, Copy, Debug, Default)]
+struct ReadRate {
+    /// The last two samples. A delay lowers one of them.
+    bytes_per_second: [f64; 2],
+    /// The `running_time` and the taken bytes at the last sample.
+    sampled_at: Duration,
+    taken_bytes: u64,
+}
+
+impl ReadRate {
+    fn record_taken_bytes(&mut self, running_time: Duration, taken_bytes: u64) {
+        let elapsed = running_time - self.sampled_at;
+        if elapsed >= MIN_ALLOWED_LAG {
+            let rate = taken_bytes.saturating_sub(self.taken_bytes) as f64 / elapsed.as_secs_f64();
+            *self = Self { bytes_per_second: [self.bytes_per_second[1], rate], sampled_at: running_time, taken_bytes };
+        }
+    }
+
+    fn estimate_bytes(&self, duration: Duration) -> u64 {
+        (self.bytes_per_second[0].max(self.bytes_per_second[1]) * duration.as_secs_f64()) as u64
+    }
+}
+
 /// What the rule retains of one reader between two checks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReaderLag {
     excused: ExcusedBytes,
+    read_rate: ReadRate,
     /// It shows whether the reader keeps up.
     checkpoint: Checkpoint,
     /// For this one, the excused bytes count as taken.
@@ -115,12 +142,24 @@ pub struct SlowReader;
 
 impl ReaderLag {
     pub fn new(clock: DeliveryClock) -> Self {
-        Self { excused: ExcusedBytes::new(clock), checked_at: clock.running_time, ..Self::default() }
+        let read_rate = ReadRate { sampled_at: clock.running_time, ..ReadRate::default() };
+        Self { excused: ExcusedBytes::new(clock), read_rate, checked_at: clock.running_time, ..Self::default() }
     }
 
     /// Returns the credit that remains after a check. It ends once the reader has kept up.
     pub fn get_credit(&self) -> ViewCredit {
         self.excused.credit
+    }
+
+    /// Whether `backlog` has overflowed in the present stall.
+    fn has_overflowed(&self, backlog: &Backlog, excused_bytes: u64) -> bool {
+        if self.stall_time < MIN_STALL_TIME || self.has_short_queues {
+            return false;
+        }
+        // What exceeds the usual traffic of the stall can be the burst of an unreported delay.
+        let burst_bytes = backlog.unread_bytes.saturating_sub(self.read_rate.estimate_bytes(self.stall_time));
+        let unreported_bytes = burst_bytes.min(self.read_rate.estimate_bytes(MAX_UNREPORTED_DELAY));
+        backlog.unread_bytes > backlog.limit_bytes.max(MIN_OVERFLOW_BYTES) + excused_bytes.max(unreported_bytes)
     }
 
     fn has_exceeded_stall_timeout(&self) -> bool {
@@ -152,11 +191,11 @@ pub fn check_reader_lag(lag: &mut ReaderLag, clock: DeliveryClock, backlog: Back
     let excused_bytes = lag.excused.get_byte_count(clock, &backlog);
     lag.stall_time += wait;
     lag.over_limit_stall_time += if previous.unread_bytes > previous.limit_bytes { wait } else { Duration::ZERO };
-    let has_overflowed = previous.unread_bytes > previous.limit_bytes.max(MIN_OVERFLOW_BYTES) + excused_bytes;
     lag.has_short_queues |= clock.has_short_queues;
-    if has_taken && has_overflowed && !lag.has_short_queues && lag.stall_time >= MIN_STALL_TIME {
+    if has_taken && lag.has_overflowed(&previous, excused_bytes) {
         return Err(SlowReader);
     }
+    lag.read_rate.record_taken_bytes(clock.running_time, taken_bytes);
     if has_taken || has_consumed {
         (lag.stall_time, lag.over_limit_stall_time) = (Duration::ZERO, Duration::ZERO);
         lag.paused_time_at_read = clock.paused_time;

@@ -153,15 +153,51 @@ fn missed_refills_add_at_most_the_limit_to_a_backlog() {
     }
 }
 
-/// The open rest of bug 2201. The group has 10 MB/s, and its origin does not report a delay of 0.4 s.
-#[test]
-#[should_panic(expected = "the fast reader is disconnected")]
-fn burst_after_an_unreported_delay_evicts_no_fast_reader() {
+/// Returns a reader with a limit of 2 MiB that has kept up with 10 MB/s for `step_count` steps of 50 ms.
+fn read_steadily(transport: Transport, step_count: usize) -> (Fixture, Vec<Reader>) {
     let mut fixture = create_fixture(2 * MIB, 512 * MIB);
-    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
-    fixture.deliver_messages(&mut readers, 40_000, 4_000_000);
-    for _ in 0..10 {
+    let mut readers = fixture.connect_readers(transport, 1);
+    for _ in 0..step_count {
+        fixture.deliver_messages(&mut readers, 25_000, 500_000);
+        let drain_time = fixture.drain_reader(&mut readers[0]);
+        fixture.run_iterations(SECOND / 20 - drain_time);
+    }
+    (fixture, readers)
+}
+
+/// Lets the reader take up to 400 kB every 20 ms, and returns whether it is then still connected.
+fn take_backlog(fixture: &mut Fixture, reader: &mut Reader) -> bool {
+    (0..50).all(|_| {
+        let result = reader.receive_messages(16);
+        fixture.run_iterations(SECOND / 50);
+        result.is_ok()
+    })
+}
+
+/// Bug 2201. The origin does not report a delay of 0.45 s, and the reader takes nothing for 50 ms.
+#[test]
+fn burst_after_an_unreported_delay_evicts_no_fast_reader() {
+    for (transport, step_count) in TRANSPORTS.into_iter().flat_map(|kind| [45, 52, 59].map(|count| (kind, count))) {
+        let (mut fixture, mut readers) = read_steadily(transport, step_count);
+        (0..9).for_each(|_| fixture.run_iterations(SECOND / 20));
+        fixture.deliver_messages(&mut readers, 25_000, 4_500_000);
         fixture.run_iterations(SECOND / 20);
-        readers[0].receive_messages(25).expect("the fast reader is disconnected");
+        assert!(take_backlog(&mut fixture, &mut readers[0]), "{transport}, step_count = {step_count}");
+        assert_eq!(readers[0].received_count, readers[0].delivered_count);
+    }
+}
+
+/// The reader stalls for 0.6 s of its usual traffic, or during a burst of twice the size that an unreported delay can have.
+#[test]
+fn earlier_rate_of_a_reader_excuses_no_stall_and_no_larger_burst() {
+    for transport in TRANSPORTS {
+        for (step_count, step_bytes) in [(12, 500_000), (1, 10_000_000)] {
+            let (mut fixture, mut readers) = read_steadily(transport, 45);
+            for _ in 0..step_count {
+                fixture.deliver_messages(&mut readers, 25_000, step_bytes);
+                fixture.run_iterations(SECOND / 20);
+            }
+            assert!(!take_backlog(&mut fixture, &mut readers[0]), "{transport}, step_bytes = {step_bytes}");
+        }
     }
 }
