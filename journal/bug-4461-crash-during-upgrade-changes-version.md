@@ -1,4 +1,4 @@
-# 4461, 4462: a crash beside hosts of 0.3.0 can change the protocol version (4462 is open)
+# 4461, 4462: a crash beside hosts of 0.3.0 can change the protocol version
 
 **Found by** a second independent test of the fixes (a model). They remain of [4320](bug-4320-restart-raises-version.md).
 
@@ -14,6 +14,6 @@
 
 **Tests.** `first_restart_with_this_build_keeps_the_version` and `key_of_the_founder_alone_does_not_raise_the_version` fail without the fix. Both reproductions with the binary of 0.3.0 hold in 3 of 3 runs. The test of 4463 required an absent state file, and now requires version 9 in it.
 
-**Untried fix of 4462.** A daemon without the key could propose its last version. That proposal must follow the running cluster, or stale files after a rollback would raise the version at the next upgrade. `tests/open_bugs/bug_4462_refused_host_lowers_version.py` is the expected failure, with the binary of 0.3.0.
+**Fix of 4462.** See [4702](bug-4702-minority-lowers-version.md).
 
 **Also seen.** In 200 random losses of the ring with mixed builds, 7 had differing tails, all at version 8: five without a majority, one with a paused non-voter, and one with stopping daemons. They resemble the limits of that version, but were neither traced nor run on 19671fec.

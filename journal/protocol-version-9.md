@@ -12,7 +12,7 @@ Several fixes of lost messages change what daemons send, and so belong to protoc
 | Start at 8, and rise once every listed host has been admitted with the new build | Rejected. Among 400 hosts one is usually down, and a timeout for it leaves the first seconds unprotected |
 | The founder selects the version, and the proposals stay at the lowest | Chosen. A daemon with a lower proposal could already join a raised generation, so the sequencer is unchanged |
 
-Each `Probe` and `Searching` has a suffix with the highest version that its sender allows, which is absent in version 8. That is at most the version of the sender's last generation, which a state file keeps. The founder takes the lowest that it has heard, so a failure in the middle of an upgrade keeps the version, since the fix of [4461](bug-4461-crash-during-upgrade-changes-version.md). The [first attempt](bug-4320-restart-raises-version.md) lacked that file.
+Each `Probe` and `Searching` has a suffix with the highest version that its sender allows, which is absent in version 8. That is at most the version of the sender's last generation, which a state file keeps. The founder takes the lowest that it has heard, [unless a majority allows its last version](bug-4702-minority-lowers-version.md), so a failure in the middle of an upgrade keeps the version, since the fix of [4461](bug-4461-crash-during-upgrade-changes-version.md). The [first attempt](bug-4320-restart-raises-version.md) lacked that file.
 
 ## Cost
 

@@ -7,6 +7,7 @@ It needs root, Helm, etcd, the Kubernetes servers, umoci, OpenSSL and iproute2. 
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -155,6 +156,18 @@ class ChartCheck:
             result = self.api.run_helm("upgrade", "spread", CHART, *arguments)
             line = f"replicas: {VOTER_COUNT + is_started}\n"
             assert line in result.stdout, f"expected {line!r} for {phase=}, {state=}, {is_started=}: {result.stderr}"
+
+    def check_upgrade_keeps_the_earlier_file_and_version(self) -> None:
+        """Bug 4742. Only a release from the chart of 0.3.0 has this ConfigMap."""
+        owner = {"meta.helm.sh/release-name": "spread", "meta.helm.sh/release-namespace": "kube-public"}
+        metadata = {"name": "spread-config", "annotations": owner, "labels": {"app.kubernetes.io/managed-by": "Helm"}}
+        config_map = {"metadata": metadata, "data": {"ordercast.toml": "# the earlier file"}}
+        self.api.send_request("POST", "/api/v1/namespaces/kube-public/configmaps", config_map)
+        for settings, expected_version in [("# protocol_version = 9", "8"), ("mtu = 1400\nprotocol_version = 9", "9")]:
+            arguments = ["--namespace=kube-public", "--reuse-values", "--dry-run=server"]
+            result = self.api.run_helm("upgrade", "spread", CHART, *arguments, f"--set-literal=settings={settings}")
+            assert "# the earlier file" in result.stdout, result.stderr
+            assert re.findall(r"\\nprotocol_version = (\d)", result.stdout) == [expected_version] * 2, result.stdout
 
     def check_cold_start(self) -> None:
         self.deploy_settings("protocol_version = 8")

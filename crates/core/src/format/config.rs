@@ -96,7 +96,8 @@ pub struct Tuning {
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
     /// This daemon allows a new generation to start at this version, or at [`Settings::protocol_version`] if that is higher.
-    /// A founder selects the highest version that every daemon which it has heard allows.
+    /// A founder selects the highest version that every daemon which it has heard allows, or its last one if a majority
+    /// of the hosts allows that.
     pub max_founding_version: u8,
     /// That of the last generation in which this daemon has seen a quorum, or `u8::MAX`. It limits `max_founding_version`.
     /// The node updates it. See [`Node::get_last_protocol_version`](crate::Node::get_last_protocol_version).

@@ -159,7 +159,7 @@ impl Lifecycle {
                 Control::Searching { name, hosts_digest, state, silent_hosts, max_founding_version },
                 NodeState::Searching(discovery),
             ) => {
-                discovery.limit_founding_version(max_founding_version.0);
+                discovery.limit_founding_version(context, &name, max_founding_version.0);
                 discovery.handle_searching(context, &self.hosts, source, &name, (hosts_digest, state.0), silent_hosts.0)
             }
             (Control::PathProbe { is_reply: false, padding }, NodeState::Searching(_)) => {

@@ -13,7 +13,6 @@ use crate::config::Config;
 /// except one of 0.3.0, which leaves only its generation file and its process file.
 pub(super) struct VersionFile {
     path: PathBuf,
-    max_version: u8,
     process_id: u64,
     /// See [`ordercast_core::Tuning::last_protocol_version`].
     pub version: u8,
@@ -39,18 +38,17 @@ impl VersionFile {
         });
         let version = match (stored_values, tuning.ended_process_id) {
             (Some((_, stored_id)), Some(ended_id)) if stored_id != ended_id => versions.min,
-            (Some((version, _)), _) => version.min(versions.max),
+            (Some((version, _)), _) => version,
             (None, _) if tuning.inherited_presence.is_some() => versions.min,
-            (None, _) => versions.max,
+            (None, _) => u8::MAX,
         };
-        let file = Self { path, max_version: versions.max, process_id, version };
+        let file = Self { path, process_id, version };
         file.write_version();
         file
     }
 
     #[inline]
     pub fn store_version(&mut self, version: u8) {
-        let version = version.min(self.max_version);
         if std::mem::replace(&mut self.version, version) != version {
             self.write_version();
         }

@@ -243,6 +243,20 @@ fn key_of_the_founder_alone_does_not_raise_the_version() {
     LoadedCluster::load_simulation(simulation, WorkloadParameters::new(2 * HOST_COUNT)).finish_run();
 }
 
+/// Bugs 4462 and 4702. The outdated hosts allow only the earlier version.
+#[test]
+fn restarted_majority_keeps_its_version_beside_an_outdated_minority() {
+    for (outdated_count, expected_version) in [(1, NEXT_VERSION), (HOST_COUNT / 2 + 1, OLD_VERSION)] {
+        let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+        for host in 0..HOST_COUNT - outdated_count {
+            install_unpinned_build(&mut simulation.cluster, host, NEXT_BUILD_VERSIONS);
+            simulation.cluster.get_config_mut(host).tuning.last_protocol_version = NEXT_VERSION;
+        }
+        simulation.start_cluster(HOST_COUNT);
+        wait_for_version(&mut simulation, &Vec::from_iter(0..HOST_COUNT), expected_version);
+    }
+}
+
 /// Bug 4323. Neither version has a majority of the files.
 #[test]
 fn cold_start_in_the_middle_of_a_raise_founds_a_cluster() {

@@ -21,6 +21,10 @@ socket_path = "/run/ordercast/ordercast.sock"
 metrics_address = "{{ .Values.metricsIp }}:9813"
 ring_size = {{ min .Values.voters.count 9 }}
 replica_eligible = {{ .Values.nonVoters.replicaEligible }}
+{{- /* The release is from the chart of 0.3.0. A new voter pod has no record of the version, and must not raise it. */}}
+{{- if and (lookup "v1" "ConfigMap" .Release.Namespace (printf "%s-config" .Release.Name)) (not (regexMatch "(?m)^[\\s\"']*protocol_version" .Values.settings)) }}
+protocol_version = 8
+{{- end }}
 hosts = [
 {{- range $index := until (int .Values.voters.count) }}
     { name = "{{ $voters }}-{{ $index }}", address = "{{ $voters }}-{{ $index }}.{{ $voters }}.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}" },

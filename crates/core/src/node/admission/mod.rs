@@ -260,7 +260,7 @@ impl Lifecycle {
                         let own_digest = admission.join_request.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
-                        discovery.limit_founding_version(max_founding_version.0);
+                        discovery.limit_founding_version(context, &join_request.name, max_founding_version.0);
                         discovery.handle_probe(context, &self.hosts, source, &join_request, is_founding_vote, options);
                     }
                     (_, NodeState::Participating(participant)) => {

@@ -90,6 +90,8 @@ pub(crate) struct Discovery {
     first_redirected_at: Time,
     /// The lowest `max_founding_version` of the searching daemons that this one has heard.
     max_founding_version: u8,
+    /// The hosts among those that allow this daemon's last version.
+    current_hosts: Box<DaemonSet>,
     sweep_index: usize,
     probe_at: Time,
 }
@@ -180,6 +182,7 @@ impl Discovery {
             redirected_at: None,
             first_redirected_at: now,
             max_founding_version: u8::MAX,
+            current_hosts: Box::default(),
             sweep_index: 0,
             probe_at: now,
         }
@@ -227,14 +230,23 @@ impl Discovery {
         context.send_control(source, &reply);
     }
 
-    /// Keeps a generation that this daemon founds from starting above `max_version`.
-    pub fn limit_founding_version(&mut self, max_version: u8) {
+    /// Notes the highest version at which the daemon `name` allows a founding.
+    pub fn limit_founding_version(&mut self, context: &Context, name: &str, max_version: u8) {
         self.max_founding_version = self.max_founding_version.min(max_version);
+        if let Some(index) = find_host(context, name)
+            && max_version >= context.config.tuning.last_protocol_version
+        {
+            self.current_hosts.insert(index as Slot);
+        }
     }
 
+    /// A founding keeps this daemon's last version if a majority allows that. Otherwise every daemon must allow the version.
     pub fn select_founding_version(&self, context: &Context) -> u8 {
-        let max_version = self.max_founding_version.min(get_max_founding_version(context));
-        max_version.max(context.config.tuning.supported_versions.min)
+        let (own_version, tuning) = (get_max_founding_version(context), &context.config.tuning);
+        let is_kept = 2 * (1 + self.current_hosts.count_slots() as usize) > context.config.hosts.len();
+        let kept_version =
+            if is_kept && tuning.last_protocol_version <= own_version { tuning.last_protocol_version } else { 0 };
+        self.max_founding_version.min(own_version).max(kept_version).max(tuning.supported_versions.min)
     }
 
     pub fn get_state(&self) -> SearchState {
