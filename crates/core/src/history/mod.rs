@@ -55,6 +55,8 @@ pub(crate) struct Environment<'a> {
     /// The ring that has replaced this former member's. Its stream can have ended before that.
     pub successors: &'a [Peer],
     pub ring_epoch: u32,
+    /// The removals without a graceful stop that this incarnation has seen.
+    pub failure_count: u64,
     pub failure_domain: &'a str,
     /// Present on a replica.
     pub sequencer: Option<&'a Sequencer>,
@@ -254,6 +256,8 @@ impl History {
             self.send_inventory(context, source, inventory);
         }
         self.offers.poll_offers(context, environment, store, &mut self.outbox);
+        let is_serving_replays = self.server.is_serving_replays(context);
+        self.offers.poll_failure_pass(context, environment, store, &mut self.outbox, is_serving_replays);
         self.moves.poll_moves(context, environment, store, &mut self.outbox);
     }
 }

@@ -1,7 +1,7 @@
 //! Has other daemons copy the segments that would otherwise have too few copies.
 //!
-//! A message outside the log is in the shards of `commit_copies` holders, so one copy of each shard suffices, and only an
-//! exit moves it. The log's shard needs `commit_copies` copies, so a ring member also fills new members in the background.
+//! A message outside the log is in the shards of `commit_copies` holders, so one copy of each shard suffices. An exit
+//! copies it, and after a holder's failure, another holder's shard gets a second copy. The log's shard needs `commit_copies` copies, so a ring member also fills new members in the background.
 //! A running daemon that has a segment is its *owner*. See `journal/history-handover.md`.
 
 use std::cmp::Reverse;
@@ -14,7 +14,8 @@ use super::outbox::Outbox;
 use super::segment::Segment;
 use super::store::HistoryStore;
 use super::targets::{
-    RelatedShards, can_keep, compute_tie_breaker, find_segment, has_space_for, has_span, rank_domain, send_offer,
+    RelatedShards, can_keep, compute_tie_breaker, find_segment, has_space_for, has_span, has_spare_space, rank_domain,
+    send_offer,
 };
 use crate::Time;
 use crate::format::messages::history::{HistoryMessage, Inventory, Shard, Span};
@@ -56,9 +57,21 @@ impl QueuedSegment {
 enum Cause {
     /// The ring has changed.
     Repair,
+    /// A daemon has been removed without a handover.
+    Failure,
     /// This daemon's removal will end the quorum, which leaves little time. So it copies the unowned segments before that.
     QuorumEnd,
     Exit,
+}
+
+impl Cause {
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::QuorumEnd | Self::Exit)
+    }
+
+    fn includes_shard(self, shard: Shard) -> bool {
+        self.is_urgent() || (self == Self::Repair) == (shard == Shard::Log)
+    }
 }
 
 /// One pass over the store.
@@ -83,6 +96,9 @@ struct Pass {
 #[derive(Default)]
 pub(super) struct Offers {
     pass: Option<Box<Pass>>,
+    /// That of [`Cause::Failure`], which runs beside a repair.
+    failure_pass: Option<Box<Pass>>,
+    failure_count: u64,
     ring_epoch: u32,
     /// When the pass for the present ring begins.
     pass_at: Option<Time>,
@@ -91,9 +107,36 @@ pub(super) struct Offers {
 }
 
 impl Pass {
+    /// Returns `None` if the pass would have nothing to do.
+    fn start_survey(
+        context: &Context,
+        environment: &Environment,
+        store: &HistoryStore,
+        cause: Cause,
+    ) -> Option<Box<Self>> {
+        let has_messages =
+            store.iterate_segments().any(|(shard, segment)| cause.includes_shard(shard) && !segment.rows.is_empty());
+        (has_messages || (cause == Cause::Exit && store.expired_position > 0)).then(|| {
+            let mut directory = Directory::default();
+            directory.start_survey(context, environment, cause != Cause::Repair && has_messages);
+            Box::new(Self {
+                cause,
+                directory,
+                has_survey_ended: false,
+                segments: BTreeSet::new(),
+                offers: Vec::new(),
+                refused_segments: Vec::new(),
+                started_at: context.now,
+                progress_at: context.now,
+                sent_bytes: 0,
+                avoids_busy_targets: false,
+            })
+        })
+    }
+
     /// Whether this daemon's stop waits for the pass.
     fn is_urgent(&self) -> bool {
-        self.cause != Cause::Repair
+        self.cause.is_urgent()
     }
 
     /// Iterates over the daemons that have answered, and that do not stop.
@@ -103,7 +146,8 @@ impl Pass {
 
     fn queue_segment(&mut self, shard: Shard, Span { after, through }: Span) {
         let is_owner = |(_, source): &(_, &Source)| has_span(&source.inventory, shard, Span { after, through });
-        let owner_count = self.iterate_running().filter(is_owner).count();
+        let owner_count =
+            if self.cause == Cause::Failure { 1 } else { self.iterate_running().filter(is_owner).count() };
         if owner_count == 0 || self.cause != Cause::QuorumEnd {
             self.segments.insert(QueuedSegment { owner_count, through: Reverse(through), after, shard });
         }
@@ -130,12 +174,17 @@ impl Pass {
             self.iterate_running().partition(|(_, source)| has_span(&source.inventory, shard, span));
         let first_member = owners.iter().map(|&(&address, _)| address).find(|&address| environment.is_member(address));
         let is_complete = shard == Shard::Log && owners.len() >= context.config.settings.commit_copies;
-        if is_complete || !(self.is_urgent() || first_member == Some(own_address)) {
+        let related = RelatedShards::new(shard, span, segment);
+        let needs_copy = match self.cause {
+            Cause::Repair => first_member == Some(own_address),
+            Cause::Failure => related.needs_copy_from(&self.directory, segment, own_address),
+            Cause::QuorumEnd | Cause::Exit => true,
+        };
+        if is_complete || !needs_copy {
             return None;
         }
-        let related = RelatedShards::new(shard, span, segment);
         let count_related = |source: &Source| related.count_shards(&source.inventory);
-        let domains = related.list_domains(&self.directory, (self.cause != Cause::Repair).then_some(own_address));
+        let domains = related.list_domains(&self.directory, self.is_urgent().then_some(own_address));
         let own_domain = environment.compute_domain_digest();
         // Daemons that stop together can have selected the same target. The inventory that lists a copy also lists every
         // earlier one, so all but the first of them see that here.
@@ -160,10 +209,19 @@ impl Pass {
                 compute_tie_breaker(context, address),
             )
         };
-        let targets = others.into_iter().filter(|&(&address, _)| self.is_urgent() || environment.is_member(address));
-        targets
+        let is_suitable = |&(&address, source): &(&SocketAddr, &Source)| match self.cause {
+            Cause::Repair => environment.is_member(address),
+            Cause::Failure => {
+                !environment.is_member(address)
+                    && has_spare_space(context, &source.inventory)
+                    && count_related(source) == 0
+            }
+            Cause::QuorumEnd | Cause::Exit => owner_related_count.is_none_or(|count| count_related(source) < count),
+        };
+        others
+            .into_iter()
+            .filter(is_suitable)
             .filter(|(_, source)| can_keep(&source.inventory, store, segment))
-            .filter(|(_, source)| owner_related_count.is_none_or(|count| count_related(source) < count))
             .min_by_key(compute_rank)
             .map(|(&address, _)| address)
     }
@@ -262,8 +320,8 @@ impl Pass {
             if self.cause == Cause::Exit {
                 self.send_expired_position(context, store, outbox);
             }
-            let is_urgent = self.is_urgent();
-            let segments = store.iterate_segments().filter(|&(shard, _)| is_urgent || shard == Shard::Log);
+            let cause = self.cause;
+            let segments = store.iterate_segments().filter(|&(shard, _)| cause.includes_shard(shard));
             segments.for_each(|(shard, segment)| self.queue_segment(shard, segment.span));
         }
         self.close_offers(context, store);
@@ -273,7 +331,7 @@ impl Pass {
                 && let Some((segment, source)) =
                     find_segment(store, shard, span).zip(self.directory.sources.get(&target))
             {
-                let is_urgent = self.cause != Cause::Repair;
+                let is_urgent = self.cause.is_urgent();
                 send_offer(context, outbox, (target, source.round_trip), (shard, span), segment, is_urgent);
             }
         }
@@ -305,36 +363,13 @@ impl Offers {
     }
 
     pub fn handle_inventory(&mut self, context: &Context, source: SocketAddr, inventory: &Inventory) {
-        if let Some(pass) = &mut self.pass {
+        for pass in self.pass.iter_mut().chain(&mut self.failure_pass) {
             pass.directory.handle_inventory(context, source, inventory);
             pass.offers
                 .iter_mut()
                 .filter(|offer| offer.target == source)
                 .for_each(|offer| offer.heard_at = context.now);
         }
-    }
-
-    fn start_pass(&mut self, context: &Context, environment: &Environment, store: &HistoryStore, cause: Cause) {
-        let is_urgent = cause != Cause::Repair;
-        let has_messages = store
-            .iterate_segments()
-            .any(|(shard, segment)| (is_urgent || shard == Shard::Log) && !segment.rows.is_empty());
-        self.pass = (has_messages || (cause == Cause::Exit && store.expired_position > 0)).then(|| {
-            let mut directory = Directory::default();
-            directory.start_survey(context, environment, is_urgent && has_messages);
-            Box::new(Pass {
-                cause,
-                directory,
-                has_survey_ended: false,
-                segments: BTreeSet::new(),
-                offers: Vec::new(),
-                refused_segments: Vec::new(),
-                started_at: context.now,
-                progress_at: context.now,
-                sent_bytes: 0,
-                avoids_busy_targets: false,
-            })
-        });
     }
 
     #[inline]
@@ -350,10 +385,10 @@ impl Offers {
             && environment.sequencer.is_some_and(Sequencer::is_stop_ending_quorum)
             && !std::mem::replace(&mut self.is_ending_quorum, true)
         {
-            self.start_pass(context, environment, store, Cause::QuorumEnd);
+            self.pass = Pass::start_survey(context, environment, store, Cause::QuorumEnd);
         }
         if environment.is_exiting && !std::mem::replace(&mut self.is_exiting, true) {
-            self.start_pass(context, environment, store, Cause::Exit);
+            self.pass = Pass::start_survey(context, environment, store, Cause::Exit);
         }
         if std::mem::replace(&mut self.ring_epoch, environment.ring_epoch) != environment.ring_epoch {
             self.pass_at = self.pass_at.or(Some(context.now + context.get_duration(Timeouts::HISTORY_REPAIR_DELAY)));
@@ -362,8 +397,30 @@ impl Offers {
             && !environment.is_stopping
             && environment.is_member(context.config.address)
         {
-            self.start_pass(context, environment, store, Cause::Repair);
+            self.pass = Pass::start_survey(context, environment, store, Cause::Repair);
         }
         self.pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));
+    }
+
+    /// Restores the number of the copies after a failure. That waits while this daemon `is_serving_replays`, because the
+    /// failed daemon's clients need its rate then.
+    #[inline]
+    pub fn poll_failure_pass(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        store: &HistoryStore,
+        outbox: &mut Outbox,
+        is_serving_replays: bool,
+    ) {
+        if environment.is_stopping {
+            self.failure_pass = None;
+        } else if is_serving_replays {
+            // The next pass begins with a new survey.
+            self.failure_count -= u64::from(self.failure_pass.take().is_some());
+        } else if std::mem::replace(&mut self.failure_count, environment.failure_count) != environment.failure_count {
+            self.failure_pass = Pass::start_survey(context, environment, store, Cause::Failure);
+        }
+        self.failure_pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));
     }
 }

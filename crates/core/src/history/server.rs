@@ -51,9 +51,16 @@ pub(super) struct Server {
     /// The work since the last reply that `budget` does not include yet.
     unpaid_cost: usize,
     recording: RateMeter,
+    /// The arrival of the last request of a replay.
+    replayed_at: Option<Time>,
 }
 
 impl QueuedRequest {
+    /// Whether it can be for a copy. At version 8, a replay without a filter looks the same.
+    fn is_for_copy(&self) -> bool {
+        !self.is_spread && self.request.selection.filter.is_none()
+    }
+
     /// Whether the message with these `holders` at `position` is read from this request's shard, and from no other.
     #[inline]
     fn is_first_holder(&self, holders: &[Slot], position: u64) -> bool {
@@ -153,6 +160,9 @@ impl Server {
             Some(Lookup::Full) => return outbox.send_message(context, source, HistoryMessage::Queued(id)),
         };
         let queued = QueuedRequest { source, arrived_at: context.now, request, is_spread: options.is_some(), matcher };
+        if !queued.is_for_copy() {
+            self.replayed_at = Some(context.now);
+        }
         let is_same_read = |each: &&mut QueuedRequest| (each.source, each.request.id.read_id) == (source, id.read_id);
         if let Some(previous) = self.requests.iter_mut().find(is_same_read) {
             if id.request_count <= previous.request.id.request_count {
@@ -165,6 +175,11 @@ impl Server {
         if options.is_some() {
             outbox.send_message(context, source, HistoryMessage::Queued(id));
         }
+    }
+
+    #[inline]
+    pub fn is_serving_replays(&self, context: &Context) -> bool {
+        self.replayed_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::HISTORY_REPAIR_DELAY))
     }
 
     pub fn handle_filter_part(&mut self, source: SocketAddr, part: FilterPart) {
@@ -200,9 +215,7 @@ impl Server {
         // An exiting daemon has no part in the ordering that its reads could delay.
         let has_budget = environment.is_exiting || self.budget.check_availability(context);
         // The recording limits the rate of the moves, and they must keep up with it beside any replays.
-        let is_move = |each: &QueuedRequest| {
-            each.request.selection.filter.is_none() && !each.is_spread && moves.is_move_read(each.source, &each.request)
-        };
+        let is_move = |each: &QueuedRequest| each.is_for_copy() && moves.is_move_read(each.source, &each.request);
         let max_wait = context.get_duration(Timeouts::HISTORY_APPLY_WAIT);
         let is_due = |queued @ QueuedRequest { arrived_at, request, .. }: &QueuedRequest| {
             (has_budget || is_move(queued))

@@ -4,9 +4,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::directory::Directory;
+use super::directory::{Directory, Source};
 use super::outbox::Outbox;
-use super::segment::Segment;
+use super::segment::{Entry, Segment};
 use super::store::HistoryStore;
 use crate::base::daemon_set::DaemonSet;
 use crate::format::datagram::compute_digest;
@@ -91,6 +91,33 @@ impl RelatedShards {
     /// Another holder that has begun to fill the daemon of `inventory` will also offer it the rest.
     pub fn has_other_sender(&self, inventory: &Inventory) -> bool {
         self.count_in_span(inventory, ALL_POSITIONS) > 0
+    }
+
+    /// Whether some message of `segment` is on fewer daemons than it has holders, and `address` is the first of those that
+    /// does not stop. One daemon suffices for the further copies.
+    pub fn needs_copy_from(&self, directory: &Directory, segment: &Segment, address: SocketAddr) -> bool {
+        let mut copies = Vec::new();
+        for (&owner, Source { inventory, .. }) in &directory.sources {
+            copies.extend(inventory.spans.iter().filter_map(|&(shard, span)| match shard {
+                Shard::Holder(slot)
+                    if (shard == self.shard || self.slots.contains(slot)) && span.overlaps(self.span) =>
+                {
+                    Some((owner, inventory.free_bytes.is_some(), slot, span))
+                }
+                _ => None,
+            }));
+        }
+        let has_shard = |slot| copies.iter().any(|&(.., each, span)| each == slot && span.covers(self.span));
+        let mut owners = Vec::new();
+        let needs_copy = |Entry { position, holders, .. }: Entry| {
+            let matches = copies.iter().filter(|(.., slot, span)| span.contains(position) && holders.contains(slot));
+            owners.clear();
+            owners.extend(matches.map(|&(owner, is_running, ..)| (owner, is_running)));
+            owners.dedup();
+            owners.len() < holders.len() && owners.iter().find(|owner| owner.1) == Some(&(address, true))
+        };
+        !self.slots.iterate_slots().all(has_shard)
+            && (0..segment.find_row_after(self.span.through)).map(|index| segment.get_entry(index)).any(needs_copy)
     }
 
     /// Lists the failure domain of each labeled daemon that has a related shard or the segment, except `sender`.

@@ -33,7 +33,7 @@ use crate::format::readiness::Readiness;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::restore_detection::Watermark;
 use crate::format::routing::{Route, iterate_frames};
-use crate::format::status::{Event, ReformationReason};
+use crate::format::status::{Event, ReformationReason, RemovalReason};
 use crate::format::timeouts::Timeouts;
 use crate::format::version::decode_versioned;
 use crate::format::witnessed_hosts::WitnessedHosts;
@@ -108,6 +108,8 @@ pub(crate) struct Delivery {
     pub witnessed_hosts: WitnessedHosts,
     /// See [`ClusterItem::InheritedFailureDomain`]. It applies until the daemon reports another label.
     pub inherited_failure_domain: Option<String>,
+    /// The removals without a graceful stop, which hand over no history.
+    pub failure_count: u64,
     /// When an item has stated that the generation has ended.
     pub ended_at: Option<Time>,
     /// Present while `has_seen_quorum` waits for a new generation's ring to tolerate a failure.
@@ -519,6 +521,8 @@ impl Delivery {
                 {
                     self.is_suspended = matches!(event, Event::Suspension { .. });
                 }
+                self.failure_count +=
+                    u64::from(matches!(event, Event::Removal { reason, .. } if reason != RemovalReason::GracefulStop));
                 context.counters.suspension_count += u64::from(matches!(event, Event::Suspension { .. }));
                 context.output.report_event(event);
             }

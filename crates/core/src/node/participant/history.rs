@@ -35,6 +35,7 @@ impl Participant {
             successors,
             ring_epoch: ring.map_or(0, |ring| ring.epoch),
             failure_domain: label,
+            failure_count: self.delivery.failure_count,
             sequencer,
             payloads,
             is_busy,

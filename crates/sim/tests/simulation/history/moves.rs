@@ -156,3 +156,40 @@ fn stops_keep_the_copies_in_distinct_failure_domains() {
     }
     busy.finish_with_complete_replay();
 }
+
+/// Bug 2204. More daemons crash than a message has holders, each after the copies that follow the previous crash.
+#[test]
+fn copies_after_a_crash_keep_the_history_through_further_crashes() {
+    for protocol_version in [8, 9] {
+        let mut busy = BusyCluster::start_cluster(protocol_version, 0);
+        busy.send_messages(100);
+        for _ in 0..=COMMIT_COPIES {
+            let owners = busy.list_first_owners();
+            assert_eq!(owners.len(), COMMIT_COPIES);
+            busy.cluster.simulation.cluster.restart_daemons(&owners[..1]);
+            busy.cluster.simulation.run_for(SECOND);
+            busy.cluster.simulation.wait_until_formed();
+            busy.assert_distinct_owners(|host| host);
+        }
+        busy.finish_with_complete_replay();
+    }
+}
+
+/// Bug 2204. The replays of the crashed daemon's clients need the whole rate of the other holders.
+#[test]
+fn copies_after_a_crash_wait_for_the_end_of_the_replays() {
+    let mut busy = BusyCluster::start_cluster(9, 0);
+    busy.send_messages(100);
+    let (owners, leaf) = (busy.list_first_owners(), busy.cluster.list_hosts(Role::Leaf)[0]);
+    for index in 0..20 {
+        assert_eq!(busy.cluster.run_replay(leaf, Some(busy.cluster.cursor), &["quiet"]).gap, None);
+        if index == 0 {
+            busy.cluster.simulation.cluster.restart_daemons(&owners[2..]);
+        }
+        busy.cluster.simulation.run_for(100 * MILLISECOND);
+    }
+    assert_eq!(busy.list_first_owners(), owners[..2]);
+    busy.cluster.simulation.run_for(SECOND);
+    busy.assert_distinct_owners(|host| host);
+    busy.finish_with_complete_replay();
+}
