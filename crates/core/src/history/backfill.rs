@@ -26,6 +26,8 @@ pub(super) struct Backfill {
     /// When a pass last reached the end of the shard.
     completed_at: Option<Time>,
     expires_at: Time,
+    /// When the history of the first term's messages has expired. It limits [`Self::compute_extension`].
+    extension_limit: Time,
 }
 
 impl Backfill {
@@ -33,7 +35,15 @@ impl Backfill {
     pub fn new(context: &Context, slot: Slot, position: u64, previous: Option<Self>) -> Self {
         let start_position = previous.map_or(position, |previous| previous.start_position);
         let expires_at = context.now + 2 * context.get_absence_limit();
-        Self { slot, start_position, pass_at: context.now, pass_count: slot.into(), completed_at: None, expires_at }
+        let extension_limit =
+            previous.map_or(context.now + context.config.tuning.history_duration, |previous| previous.extension_limit);
+        let (pass_at, pass_count) = (context.now, slot.into());
+        Self { slot, start_position, pass_at, pass_count, completed_at: None, expires_at, extension_limit }
+    }
+
+    /// While no ring member answers, returns a time until which the backfill continues, and needs the payloads.
+    pub fn compute_extension(&self, context: &Context) -> Option<Time> {
+        self.is_pending(context).then(|| self.extension_limit.min(context.now + context.get_absence_limit()))
     }
 
     /// Whether the shard can lack a message that has been ordered for `HISTORY_LOSS_WAIT`, because no pass has ended since.
@@ -72,6 +82,7 @@ impl Backfill {
             self.pass_count += 1;
             self.request_gap(context, store, outbox, (member, self.start_position));
         }
+        self.expires_at = self.expires_at.max(self.compute_extension(context).unwrap_or_default());
         (context.now < self.expires_at && store.is_enabled()).then_some(self)
     }
 

@@ -89,8 +89,9 @@ impl PositionIndex {
             });
             self.runs.shrink_to(4 * self.runs.len());
         }
+        let max_age = context.config.tuning.history_duration.max(2 * context.get_absence_limit());
         while let Some(run) = self.runs.front()
-            && (self.memory_bytes > max_bytes || context.now - run.applied_at > 2 * context.get_absence_limit())
+            && (self.memory_bytes > max_bytes || context.now - run.applied_at > max_age)
         {
             self.memory_bytes -= run.get_memory_bytes();
             self.start_position = run.get_last_position();

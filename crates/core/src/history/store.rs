@@ -93,6 +93,12 @@ impl HistoryStore {
         Self { backfill: None, ..self }
     }
 
+    /// See [`Backfill::compute_extension`].
+    #[inline]
+    pub fn compute_backfill_extension(&self, context: &Context) -> Option<Time> {
+        self.backfill.as_ref()?.compute_extension(context)
+    }
+
     pub(super) fn get_free_bytes(&self) -> usize {
         self.limit_bytes.unwrap_or(0).saturating_sub(self.get_needed_bytes())
     }

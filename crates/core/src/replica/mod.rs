@@ -270,6 +270,16 @@ impl Replica {
         }
     }
 
+    /// Postpones the expiry of the payloads of all earlier terms, while the history's backfill lacks their positions.
+    fn keep_backfill_payloads(&mut self, context: &Context) {
+        let Some(time) = self.get_history_store().compute_backfill_extension(context) else { return };
+        if let Some((_, expires_at)) = &mut self.former_exchange {
+            *expires_at = time.max(*expires_at);
+        } else if let Some(upstream) = self.get_upstream_mut() {
+            upstream.exchange.store.keep_inherited_payloads(time);
+        }
+    }
+
     pub fn has_payload(&self, id: PayloadId) -> bool {
         let exchange = self.get_upstream().map(|upstream| &upstream.exchange);
         let exchange = exchange.or(self.former_exchange.as_ref().map(|(exchange, _)| exchange));
@@ -700,6 +710,7 @@ impl Replica {
             self.replace_stage(context, Stage::None);
         }
         self.poll_pings(context);
+        self.keep_backfill_payloads(context);
         self.announcement.take_if(|announcement| announcement.poll_output(context));
         if let Some((exchange, _)) = &mut self.former_exchange {
             exchange.receive_messages(context, None);

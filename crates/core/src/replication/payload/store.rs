@@ -254,6 +254,11 @@ impl PayloadStore {
         }
     }
 
+    /// Keeps the payloads of the earlier terms at least until `time`.
+    pub fn keep_inherited_payloads(&mut self, time: Time) {
+        self.inherited.iter_mut().for_each(|(_, expires_at)| *expires_at = time.max(*expires_at));
+    }
+
     /// For tests: changes every payload of the present term.
     pub fn corrupt_payloads(&mut self) {
         self.entries.values_mut().for_each(|entry| flip_last_bit(&mut entry.bytes));

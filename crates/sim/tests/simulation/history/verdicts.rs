@@ -172,9 +172,8 @@ fn history_survives_a_restart_of_the_ring_during_a_pause_of_the_holders() {
     cluster.simulation.finish_run();
 }
 
-/// Bug 4400, which is open. The former holders' payloads and the members' positions expire before the history does.
+/// Bug 4400. The partition lasts over twice `removal_timeout`.
 #[test]
-#[should_panic(expected = "gap: Some(Lost)")]
 fn history_survives_a_long_partition_between_former_holders_and_the_ring() {
     let mut cluster = HistoryCluster::start_default(build_follower_parameters());
     let loss = suspend_followers_without_backfill(&mut cluster);
