@@ -18,6 +18,7 @@ mod moves;
 mod offers;
 mod outbox;
 mod positions;
+mod reach;
 mod reads;
 mod recorder;
 mod released;
@@ -30,6 +31,7 @@ mod targets;
 mod window;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use crate::Time;
 use crate::format::datagram::compute_digest;
@@ -42,6 +44,7 @@ use downloads::Downloads;
 use moves::Moves;
 use offers::Offers;
 use outbox::Outbox;
+use reach::ReachSurvey;
 pub(crate) use recorder::Recorder;
 pub(crate) use replays::{ReplayOutput, ReplayPage, Replays};
 use server::Server;
@@ -108,6 +111,7 @@ pub(crate) struct History {
     server: Server,
     offers: Offers,
     moves: Moves,
+    reach_survey: ReachSurvey,
     downloads: Downloads,
     outbox: Outbox,
     started_at: Time,
@@ -120,6 +124,7 @@ impl History {
             server: Server::default(),
             offers: Offers::default(),
             moves: Moves::default(),
+            reach_survey: ReachSurvey::default(),
             downloads: Downloads::default(),
             outbox: Outbox::new(generation, incarnation),
             started_at: now,
@@ -136,6 +141,11 @@ impl History {
         self.offers.is_handed_over()
     }
 
+    /// Returns how far back the cluster's history reaches, if that is limited by its memory and this daemon's stop has asked.
+    pub fn get_surveyed_reach(&self) -> Option<Duration> {
+        self.reach_survey.reach
+    }
+
     fn build_inventory(&self, context: &Context, environment: &Environment, store: &HistoryStore) -> Box<Inventory> {
         // A `leaf_only` daemon is a replica only if no other one can be, so no other one could take the copy.
         let is_excluded = context.config.tuning.is_leaf_only && environment.sequencer.is_none();
@@ -144,6 +154,9 @@ impl History {
         if store.backfill.is_some_and(|backfill| backfill.is_pending(context)) {
             sources.push(context.config.address);
         }
+        // The reach of a daemon that has evicted nothing only states how long that has been a replica.
+        let reach = store.measure_reach(context.now, context.config.tuning.history_duration);
+        let reach = reach.filter(|_| context.counters.history_eviction_count > 0);
         Box::new(Inventory {
             spans: store.list_spans(),
             expired_position: store.expired_position,
@@ -154,7 +167,7 @@ impl History {
             daemons: Vec::new(),
             details: InventoryDetails {
                 domain_digest: environment.compute_domain_digest(),
-                reach: None,
+                reach,
                 expiry: Some(store.describe_expiry(context)),
             },
         })
@@ -198,6 +211,7 @@ impl History {
             }
             HistoryMessage::Inventory(inventory) => {
                 self.moves.handle_inventory(context, store, source, &inventory);
+                self.reach_survey.handle_inventory(context, source, &inventory);
                 self.offers.handle_inventory(context, source, &inventory);
                 self.replays.handle_inventory(context, source, &inventory);
             }
@@ -258,6 +272,7 @@ impl History {
         self.offers.poll_offers(context, environment, store, &mut self.outbox);
         let is_serving_replays = self.server.is_serving_replays(context);
         self.offers.poll_failure_pass(context, environment, store, &mut self.outbox, is_serving_replays);
+        self.reach_survey.poll_survey(context, environment, &mut self.outbox);
         self.moves.poll_moves(context, environment, store, &mut self.outbox);
     }
 }

@@ -28,6 +28,11 @@ impl Node {
             .then(|| reach_ms.map_or(duration, Duration::from_millis) / BACKLOG_WAIT_DIVISOR)
     }
 
+    /// During such a stop, returns that limit for the reach that the replicas have stated since.
+    pub fn compute_surveyed_backlog_wait(&self) -> Option<Duration> {
+        Some(self.lifecycle.get_participant()?.history.get_surveyed_reach()? / BACKLOG_WAIT_DIVISOR)
+    }
+
     /// Makes the cluster count the requests of a new, bound connection. The caller tells the client its connection id only
     /// after [`Output::complete_registration`](crate::Output::complete_registration), so that no crash can lose its outcome.
     pub fn register_client(&mut self, client: ClientKey, uid: u32) {

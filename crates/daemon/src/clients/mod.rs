@@ -108,6 +108,8 @@ pub struct ClientServer {
     discarded_request_count: usize,
     /// How long the events that precede a notice wait for a client that gets no backlog file.
     notice_timeout: Duration,
+    /// Whether the cursors of subscribers expire during the present stop.
+    has_expiring_cursors: bool,
     schedule: Schedule,
     /// `None` allows every request.
     access_policy: Option<AccessPolicy>,
@@ -161,6 +163,7 @@ impl ClientServer {
             undrained_sessions: BTreeSet::new(),
             discarded_request_count: 0,
             notice_timeout: delivery::MAX_NOTICE_TIMEOUT,
+            has_expiring_cursors: false,
             schedule: Schedule::default(),
             closed_buffers: ClosedConnectionBuffers::default(),
             request_budget: RequestBudget::default(),
@@ -198,6 +201,11 @@ impl ClientServer {
             self.status_page.set_fair_share(share_bytes);
             let Some(key) = self.schedule.pop_runnable(&mut self.connections, share_bytes.is_some()) else { break };
             cost_bytes += SLICE_COST_BYTES + self.serve_connection(key, node);
+        }
+        if self.has_expiring_cursors
+            && let Some(timeout) = node.compute_surveyed_backlog_wait().filter(|&timeout| timeout < self.notice_timeout)
+        {
+            self.limit_notice_timeout(timeout);
         }
         if !self.undrained_sessions.is_empty() {
             self.drain_sessions(node);

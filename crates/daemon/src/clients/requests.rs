@@ -37,6 +37,7 @@ impl ClientServer {
         self.undrained_sessions.iter().for_each(|&key| self.connections[key].close_input());
         if let Some(timeout) = node.compute_max_backlog_wait() {
             self.limit_notice_timeout(timeout);
+            self.has_expiring_cursors = true;
         }
         node.begin_stop();
         self.drain_sessions(node);
