@@ -270,8 +270,8 @@ impl History {
             self.send_inventory(context, source, inventory);
         }
         self.offers.poll_offers(context, environment, store, &mut self.outbox);
-        let is_serving_replays = self.server.is_serving_replays(context);
-        self.offers.poll_failure_pass(context, environment, store, &mut self.outbox, is_serving_replays);
+        let has_served_replay = std::mem::take(&mut self.server.has_replay_request);
+        self.offers.poll_failure_pass(context, environment, store, &mut self.outbox, has_served_replay);
         self.reach_survey.poll_survey(context, environment, &mut self.outbox);
         self.moves.poll_moves(context, environment, store, &mut self.outbox);
     }

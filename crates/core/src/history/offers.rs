@@ -99,6 +99,8 @@ pub(super) struct Offers {
     /// That of [`Cause::Failure`], which runs beside a repair.
     failure_pass: Option<Box<Pass>>,
     failure_count: u64,
+    /// When the next such pass begins.
+    failure_pass_at: Option<Time>,
     ring_epoch: u32,
     /// When the pass for the present ring begins.
     pass_at: Option<Time>,
@@ -402,7 +404,7 @@ impl Offers {
         self.pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));
     }
 
-    /// Restores the number of the copies after a failure. That waits while this daemon `is_serving_replays`, because the
+    /// Restores the number of the copies after a failure. That starts again after this daemon `has_served_replay`, because the
     /// failed daemon's clients need its rate then.
     #[inline]
     pub fn poll_failure_pass(
@@ -411,14 +413,19 @@ impl Offers {
         environment: &Environment,
         store: &HistoryStore,
         outbox: &mut Outbox,
-        is_serving_replays: bool,
+        has_served_replay: bool,
     ) {
+        let has_failure =
+            std::mem::replace(&mut self.failure_count, environment.failure_count) != environment.failure_count;
+        let is_due = self.failure_pass.is_some() || self.failure_pass_at.is_some();
         if environment.is_stopping {
-            self.failure_pass = None;
-        } else if is_serving_replays {
-            // The next pass begins with a new survey.
-            self.failure_count -= u64::from(self.failure_pass.take().is_some());
-        } else if std::mem::replace(&mut self.failure_count, environment.failure_count) != environment.failure_count {
+            (self.failure_pass, self.failure_pass_at) = (None, None);
+        } else if has_failure || (is_due && has_served_replay) {
+            // Each pass surveys all daemons, so the failures of a whole domain share one.
+            let delay = 2 * context.get_duration(Timeouts::HISTORY_REPAIR_DELAY);
+            (self.failure_pass, self.failure_pass_at) = (None, Some(context.now + delay));
+        }
+        if self.failure_pass_at.take_if(|time| context.check_deadline(*time)).is_some() {
             self.failure_pass = Pass::start_survey(context, environment, store, Cause::Failure);
         }
         self.failure_pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));

@@ -51,8 +51,8 @@ pub(super) struct Server {
     /// The work since the last reply that `budget` does not include yet.
     unpaid_cost: usize,
     recording: RateMeter,
-    /// The arrival of the last request of a replay.
-    replayed_at: Option<Time>,
+    /// Whether the request of a replay has arrived. The history clears it in each poll.
+    pub has_replay_request: bool,
 }
 
 impl QueuedRequest {
@@ -160,9 +160,7 @@ impl Server {
             Some(Lookup::Full) => return outbox.send_message(context, source, HistoryMessage::Queued(id)),
         };
         let queued = QueuedRequest { source, arrived_at: context.now, request, is_spread: options.is_some(), matcher };
-        if !queued.is_for_copy() {
-            self.replayed_at = Some(context.now);
-        }
+        self.has_replay_request |= !queued.is_for_copy();
         let is_same_read = |each: &&mut QueuedRequest| (each.source, each.request.id.read_id) == (source, id.read_id);
         if let Some(previous) = self.requests.iter_mut().find(is_same_read) {
             if id.request_count <= previous.request.id.request_count {
@@ -175,11 +173,6 @@ impl Server {
         if options.is_some() {
             outbox.send_message(context, source, HistoryMessage::Queued(id));
         }
-    }
-
-    #[inline]
-    pub fn is_serving_replays(&self, context: &Context) -> bool {
-        self.replayed_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::HISTORY_REPAIR_DELAY))
     }
 
     pub fn handle_filter_part(&mut self, source: SocketAddr, part: FilterPart) {

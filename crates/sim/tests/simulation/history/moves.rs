@@ -167,7 +167,7 @@ fn copies_after_a_crash_keep_the_history_through_further_crashes() {
             let owners = busy.list_first_owners();
             assert_eq!(owners.len(), COMMIT_COPIES);
             busy.cluster.simulation.cluster.restart_daemons(&owners[..1]);
-            busy.cluster.simulation.run_for(SECOND);
+            busy.cluster.simulation.run_for(2 * SECOND);
             busy.cluster.simulation.wait_until_formed();
             busy.assert_distinct_owners(|host| host);
         }
