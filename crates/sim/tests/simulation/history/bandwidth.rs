@@ -95,6 +95,21 @@ fn replay_catches_up_with_a_feed_above_the_least_rates() {
     }
 }
 
+/// The open rest of bug 2610. At this scale, the holders serve 1.2 MB/s, which is a sixth of the feed's rate for each of
+/// 18 daemons. So the last messages of a gap of 1 s expire before they are read. One daemon alone reads them in time.
+#[test]
+#[should_panic(expected = "gap: Some(Expired)")]
+fn replays_of_one_feed_on_all_daemons_outrun_the_expiry() {
+    let mut parameters = build_follower_parameters();
+    (parameters.tuning.history_scale_factor, parameters.tuning.history_duration) = (20, 3 * SECOND);
+    let mut feed = FeedCluster::start_cluster(parameters);
+    feed.send_for(FEED, SECOND);
+    let replay = feed.cluster.run_replay(0, Some(feed.cluster.cursor), &[FEED]);
+    assert!(replay.gap.is_none() && replay.message_count == 200, "the replay of one daemon has failed");
+    assert_eq!(feed.replay_groups(&Vec::from_iter(0..18), 0), [200; 18]);
+    feed.cluster.simulation.finish_run();
+}
+
 /// Bugs 2611 and 3002.
 #[test]
 fn replay_of_many_groups_reads_only_their_messages() {

@@ -22,6 +22,10 @@ impl BusyCluster {
         let mut parameters = Parameters { failure_domain_count, ..build_follower_parameters() };
         (parameters.settings.protocol_version, parameters.tuning.history_bytes) = (protocol_version, HISTORY_BYTES);
         parameters.tuning.history_duration = 300 * SECOND;
+        Self::start_with(parameters)
+    }
+
+    fn start_with(parameters: Parameters) -> Self {
         let mut simulation = Simulation::form_cluster(parameters);
         simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
         simulation.run_for(SECOND);
@@ -65,7 +69,8 @@ impl BusyCluster {
     #[track_caller]
     fn assert_distinct_owners(&mut self, get_key: impl Fn(HostIndex) -> usize) {
         self.cluster.simulation.run_for(SECOND);
-        assert!((0..18).all(|host| self.cluster.get_counters(host).history_eviction_count == 0));
+        let hosts = self.cluster.simulation.cluster.list_running_hosts();
+        assert!(hosts.into_iter().all(|host| self.cluster.get_counters(host).history_eviction_count == 0));
         let owners = self.list_owners();
         assert_eq!(owners.len(), self.message_count);
         for (position, hosts) in owners {
@@ -192,4 +197,29 @@ fn copies_after_a_crash_wait_for_the_end_of_the_replays() {
     busy.cluster.simulation.run_for(SECOND);
     busy.assert_distinct_owners(|host| host);
     busy.finish_with_complete_replay();
+}
+
+/// Bug 4743. Each stop changes the holders, so a segment has several sets of them, and every target has a related shard.
+#[test]
+fn scale_down_keeps_each_message_on_distinct_daemons() {
+    for protocol_version in [8, 9] {
+        let mut parameters = Parameters { configured_host_count: 3, ..build_ring_parameters(18, 3) };
+        (parameters.settings.protocol_version, parameters.settings.commit_copies) = (protocol_version, COMMIT_COPIES);
+        (parameters.tuning.replica_count, parameters.tuning.is_replica_eligible) = (Some(18), true);
+        parameters.tuning.history_duration = 300 * SECOND;
+        let mut busy = BusyCluster::start_with(parameters);
+        let cluster = &mut busy.cluster.simulation.cluster;
+        let senders = Vec::from_iter((0..6).map(|host| cluster.connect_client(host, "origin").unwrap()));
+        for host in 6..18 {
+            for &sender in &senders {
+                busy.sender = sender;
+                busy.send_messages(2);
+            }
+            let simulation = &mut busy.cluster.simulation;
+            simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+            simulation.wait_until("the daemon has exited", 5 * SECOND, |cluster| cluster.get_node(host).is_none());
+        }
+        busy.assert_distinct_owners(|host| host);
+        assert_eq!(busy.cluster.run_replay(0, Some(busy.cluster.cursor), ALL_GROUPS).message_count, busy.message_count);
+    }
 }
