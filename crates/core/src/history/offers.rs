@@ -192,6 +192,9 @@ impl Pass {
         // earlier one, so all but the first of them see that here.
         let owner_related_count =
             owners.iter().filter(|_| shard != Shard::Log).map(|(_, each)| count_related(each)).min();
+        let merged_owners = (self.is_urgent() && owner_related_count > Some(0))
+            .then(|| related.find_merged_owners(&self.directory, segment, own_address))
+            .flatten();
         let compute_rank = |&(&address, source): &(&SocketAddr, &Source)| {
             let inventory = &source.inventory;
             // Replicas are asked first for the log's shard, but have no capacity to spare for the bulk of the messages.
@@ -218,7 +221,10 @@ impl Pass {
                     && has_spare_space(context, &source.inventory)
                     && count_related(source) == 0
             }
-            Cause::QuorumEnd | Cause::Exit => owner_related_count.is_none_or(|count| count_related(source) < count),
+            Cause::QuorumEnd | Cause::Exit => match &merged_owners {
+                Some(owners) => !owners.contains(&address),
+                None => owner_related_count.is_none_or(|count| count_related(source) < count),
+            },
         };
         others
             .into_iter()

@@ -4,11 +4,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::directory::{Directory, Source};
 use super::outbox::Outbox;
 use super::segment::{Entry, Segment};
 use super::store::HistoryStore;
-use crate::base::daemon_set::DaemonSet;
+use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::compute_digest;
 use crate::format::messages::history::{HistoryMessage, Inventory, Offer, Shard, Span};
 use crate::transport::context::Context;
@@ -61,6 +63,22 @@ pub(super) fn send_offer(
     outbox.send_message(context, target, HistoryMessage::Offer(Offer { shard, span, ages, round_trip, is_urgent }));
 }
 
+/// The daemons that have one message, ascending.
+type Owners = SmallVec<[SocketAddr; 8]>;
+
+/// A span of the shard of the holder in `slot`.
+struct StoredSpan {
+    owner: SocketAddr,
+    slot: Slot,
+    span: Span,
+}
+
+impl StoredSpan {
+    fn has_message(&self, entry: &Entry) -> bool {
+        self.span.contains(entry.position) && entry.holders.contains(&self.slot)
+    }
+}
+
 /// The shards that are related to one segment.
 pub(super) struct RelatedShards {
     shard: Shard,
@@ -93,31 +111,59 @@ impl RelatedShards {
         self.count_in_span(inventory, ALL_POSITIONS) > 0
     }
 
-    /// Whether some message of `segment` is on fewer daemons than it has holders, and `address` is the first of those that
-    /// does not stop. One daemon suffices for the further copies.
-    pub fn needs_copy_from(&self, directory: &Directory, segment: &Segment, address: SocketAddr) -> bool {
+    /// Lists the spans of the segment's shard and of the related ones, at every daemon except `excluded`. Ascending in their owners.
+    fn list_copies(&self, directory: &Directory, excluded: Option<SocketAddr>) -> Vec<StoredSpan> {
         let mut copies = Vec::new();
-        for (&owner, Source { inventory, .. }) in &directory.sources {
+        for (&owner, Source { inventory, .. }) in directory.sources.iter().filter(|&(&each, _)| Some(each) != excluded)
+        {
             copies.extend(inventory.spans.iter().filter_map(|&(shard, span)| match shard {
                 Shard::Holder(slot)
                     if (shard == self.shard || self.slots.contains(slot)) && span.overlaps(self.span) =>
                 {
-                    Some((owner, inventory.free_bytes.is_some(), slot, span))
+                    Some(StoredSpan { owner, slot, span })
                 }
                 _ => None,
             }));
         }
-        let has_shard = |slot| copies.iter().any(|&(.., each, span)| each == slot && span.covers(self.span));
-        let mut owners = Vec::new();
-        let needs_copy = |Entry { position, holders, .. }: Entry| {
-            let matches = copies.iter().filter(|(.., slot, span)| span.contains(position) && holders.contains(slot));
-            owners.clear();
-            owners.extend(matches.map(|&(owner, is_running, ..)| (owner, is_running)));
+        copies
+    }
+
+    /// Iterates over the messages of `segment`, each with the daemons that have it among `copies`.
+    fn iterate_owners<'a>(
+        &self,
+        segment: &'a Segment,
+        copies: &'a [StoredSpan],
+    ) -> impl Iterator<Item = (Entry<'a>, Owners)> {
+        (0..segment.find_row_after(self.span.through)).map(move |index| {
+            let entry = segment.get_entry(index);
+            let mut owners =
+                Owners::from_iter(copies.iter().filter(|copy| copy.has_message(&entry)).map(|copy| copy.owner));
             owners.dedup();
-            owners.len() < holders.len() && owners.iter().find(|owner| owner.1) == Some(&(address, true))
-        };
+            (entry, owners)
+        })
+    }
+
+    /// Whether some message of `segment` is on fewer daemons than it has holders, and `address` is the first of those that
+    /// does not stop. One daemon suffices for the further copies.
+    pub fn needs_copy_from(&self, directory: &Directory, segment: &Segment, address: SocketAddr) -> bool {
+        let copies = self.list_copies(directory, None);
+        let has_shard = |slot| copies.iter().any(|copy| copy.slot == slot && copy.span.covers(self.span));
+        let is_running = |owner: &&SocketAddr| directory.sources[owner].inventory.free_bytes.is_some();
         !self.slots.iterate_slots().all(has_shard)
-            && (0..segment.find_row_after(self.span.through)).map(|index| segment.get_entry(index)).any(needs_copy)
+            && self.iterate_owners(segment, &copies).any(|(entry, owners)| {
+                owners.len() < entry.holders.len() && owners.iter().find(is_running) == Some(&address)
+            })
+    }
+
+    /// Returns the owners of the first message of `segment` that has more shards than owners, without the exiting `sender`.
+    /// The messages of a segment can have different holders, so one target need not suit all of them.
+    pub fn find_merged_owners(&self, directory: &Directory, segment: &Segment, sender: SocketAddr) -> Option<Owners> {
+        let copies = self.list_copies(directory, Some(sender));
+        let is_merged = |(entry, owners): &(Entry, Owners)| {
+            let has_shard = |&&slot: &&Slot| copies.iter().any(|copy| copy.slot == slot && copy.has_message(entry));
+            owners.len() < entry.holders.len() && owners.len() < entry.holders.iter().filter(has_shard).count()
+        };
+        self.iterate_owners(segment, &copies).find(is_merged).map(|(_, owners)| owners)
     }
 
     /// Lists the failure domain of each labeled daemon that has a related shard or the segment, except `sender`.
