@@ -149,7 +149,7 @@ impl History {
     fn build_inventory(&self, context: &Context, environment: &Environment, store: &HistoryStore) -> Box<Inventory> {
         // A `leaf_only` daemon is a replica only if no other one can be, so no other one could take the copy.
         let is_excluded = context.config.tuning.is_leaf_only && environment.sequencer.is_none();
-        let accepts_offers = !environment.is_stopping && !is_excluded && store.is_enabled();
+        let free_bytes = (!environment.is_stopping && store.is_enabled()).then(|| store.get_free_bytes() as u64);
         let mut sources = self.downloads.list_sources(context);
         if store.backfill.is_some_and(|backfill| backfill.is_pending(context)) {
             sources.push(context.config.address);
@@ -161,7 +161,7 @@ impl History {
             spans: store.list_spans(),
             expired_position: store.expired_position,
             expiring_position: store.find_expiring_position(context),
-            free_bytes: accepts_offers.then(|| store.get_free_bytes() as u64),
+            free_bytes: free_bytes.filter(|_| !is_excluded),
             uptime: context.now - self.started_at,
             sources,
             daemons: Vec::new(),
@@ -169,6 +169,7 @@ impl History {
                 domain_digest: environment.compute_domain_digest(),
                 reach,
                 expiry: Some(store.describe_expiry(context)),
+                last_resort_bytes: free_bytes.filter(|_| is_excluded),
             },
         })
     }
@@ -237,7 +238,7 @@ impl History {
             }
             HistoryMessage::Offer(offer) => {
                 let inventory = self.build_inventory(context, environment, store);
-                if inventory.free_bytes.is_some() {
+                if inventory.free_bytes.or(inventory.details.last_resort_bytes.filter(|_| offer.is_urgent)).is_some() {
                     self.downloads.handle_offer(context, &mut self.outbox, store, source, offer);
                 }
                 self.send_inventory(context, source, inventory);

@@ -91,6 +91,8 @@ struct Pass {
     sent_bytes: u64,
     /// Whether a target has read nothing from this daemon while it had other senders, which share its window.
     avoids_busy_targets: bool,
+    /// Whether `leaf_only` leaves count as running. They become replicas only once the stop has ended the quorum.
+    uses_last_resort: bool,
 }
 
 #[derive(Default)]
@@ -105,6 +107,8 @@ pub(super) struct Offers {
     /// When the pass for the present ring begins.
     pass_at: Option<Time>,
     is_ending_quorum: bool,
+    /// That of the pass of [`Cause::QuorumEnd`]. The next pass must find its copies.
+    uses_last_resort: bool,
     is_exiting: bool,
 }
 
@@ -132,6 +136,7 @@ impl Pass {
                 progress_at: context.now,
                 sent_bytes: 0,
                 avoids_busy_targets: false,
+                uses_last_resort: false,
             })
         })
     }
@@ -144,6 +149,14 @@ impl Pass {
     /// Iterates over the daemons that have answered, and that do not stop.
     fn iterate_running(&self) -> impl Iterator<Item = (&SocketAddr, &Source)> {
         self.directory.sources.iter().filter(|(_, source)| source.inventory.free_bytes.is_some())
+    }
+
+    fn update_free_bytes(&mut self) {
+        if self.uses_last_resort {
+            for Source { inventory, .. } in self.directory.sources.values_mut() {
+                inventory.free_bytes = inventory.free_bytes.or(inventory.details.last_resort_bytes);
+            }
+        }
     }
 
     fn queue_segment(&mut self, shard: Shard, Span { after, through }: Span) {
@@ -325,6 +338,8 @@ impl Pass {
                 return false;
             }
             self.has_survey_ended = true;
+            self.uses_last_resort |= self.cause == Cause::QuorumEnd && self.iterate_running().next().is_none();
+            self.update_free_bytes();
             if self.cause == Cause::Exit {
                 self.send_expired_position(context, store, outbox);
             }
@@ -373,6 +388,7 @@ impl Offers {
     pub fn handle_inventory(&mut self, context: &Context, source: SocketAddr, inventory: &Inventory) {
         for pass in self.pass.iter_mut().chain(&mut self.failure_pass) {
             pass.directory.handle_inventory(context, source, inventory);
+            pass.update_free_bytes();
             pass.offers
                 .iter_mut()
                 .filter(|offer| offer.target == source)
@@ -397,6 +413,7 @@ impl Offers {
         }
         if environment.is_exiting && !std::mem::replace(&mut self.is_exiting, true) {
             self.pass = Pass::start_survey(context, environment, store, Cause::Exit);
+            self.pass.iter_mut().for_each(|pass| pass.uses_last_resort = self.uses_last_resort);
         }
         if std::mem::replace(&mut self.ring_epoch, environment.ring_epoch) != environment.ring_epoch {
             self.pass_at = self.pass_at.or(Some(context.now + context.get_duration(Timeouts::HISTORY_REPAIR_DELAY)));
@@ -407,7 +424,9 @@ impl Offers {
         {
             self.pass = Pass::start_survey(context, environment, store, Cause::Repair);
         }
-        self.pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox));
+        if let Some(pass) = self.pass.take_if(|pass| pass.poll_offers(context, environment, store, outbox)) {
+            self.uses_last_resort = pass.uses_last_resort;
+        }
     }
 
     /// Restores the number of the copies after a failure. That starts again after this daemon `has_served_replay`, because the

@@ -249,9 +249,8 @@ fn restart_of_a_majority_keeps_the_history() {
     restart_majority(false);
 }
 
-/// The open rest of bug 2204: a `leaf_only` daemon takes copies only after the stopping members have left the ring.
+/// Bug 2204. The `leaf_only` daemons become replicas only after the stopping members have left the ring.
 #[test]
-#[should_panic(expected = "Some(Lost)")]
 fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts() {
     restart_majority(true);
 }

@@ -221,14 +221,7 @@ fn drain_beyond_its_memory_completes_the_replay_of_a_blocked_reader() {
 /// Bug 2204.
 #[test]
 fn graceful_restart_of_a_majority_keeps_the_history() {
-    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168]);
-}
-
-/// The open rest of bug 2204.
-#[test]
-#[should_panic(expected = "LossInStopWithoutQuorum: ")]
-fn every_graceful_restart_of_a_majority_keeps_the_history() {
-    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[369]);
+    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168, 369, 4_840_225]);
 }
 
 /// Bugs 2610 and 3008.

@@ -78,6 +78,8 @@ pub(crate) struct InventoryDetails {
     /// How far back its store reaches, if it has evicted messages for `history_bytes`.
     pub reach: Option<Duration>,
     pub expiry: Option<Expiry>,
+    /// Replaces [`Inventory::free_bytes`] on a `leaf_only` leaf, for a stop that leaves no other daemon running.
+    pub last_resort_bytes: Option<u64>,
 }
 
 /// One limit of a daemon's history.
