@@ -16,7 +16,9 @@
 The stopping daemons can exit up to `removal_timeout` later, but the time without a quorum is unchanged. On the slow links of `stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up`, the stop takes 36 s instead of 26 s, so both bounds of that test are 10 s later. So the test below now measures the exits from the end of the quorum, and not from the notices.
 `restart_of_a_majority_keeps_the_history` and three seeds of that campaign show the fix.
 
-**Open.** A stopping leaf does not know whether the quorum will end, and a `leaf_only` daemon takes no copy before it is a replica. Both still have only 2.5 s. `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts` is the expected failure. Seed 369 of the campaign also still loses history, and was not traced.
+**Third fix.** A `leaf_only` daemon took no copy before it was a replica, which it becomes only at the end of the quorum. That was also the cause of seed 369. From protocol version 9, it states its free bytes as a last resort, and the first pass uses those if no other daemon runs. `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts` was the expected failure.
+
+**Open.** A stopping leaf does not know whether the quorum will end, so it still has only 2.5 s.
 
 **Test.** `handover_of_the_history_leaves_a_majority_time_to_restart`.
 
@@ -25,3 +27,15 @@ The stopping daemons can exit up to `removal_timeout` later, but the time withou
 **Cause.** A source skips a message whose name hash does not match the filter, and still adds its link. A changed bit in that hash therefore hid the message from a complete round.
 
 **Fix.** The unused byte of each row is the XOR of its other bytes, and a scan refuses a row that differs. The reader then uses the other holders, or reports the gap. `read_of_a_row_with_a_changed_bit_is_refused` fails without it.
+
+## Crashes in turn
+
+**Cause.** Nothing replaced a crashed holder's copy. So `commit_copies` crashes within `history_ms` lost messages, even if the cluster was complete again before each.
+
+**Fix.** After a removal without a graceful stop, each daemon with a holder's shard surveys all daemons. If a message is on fewer daemons than it has holders, the first of those offers its own segment to one more. A second copy of a surviving shard needs no new message, so it works at version 8. Rebuilding the lost shard would need a round over all of its related ones.
+
+**Costs.** Each such pass sends a request to every daemon, and copies whole segments, which also have unaffected messages. The failed daemon's clients replay at the same time, so a pass starts only 1 s after the last removal and the last request of a replay.
+
+**Limit.** At 2 MiB/s, the copies of a full store do not end before it expires, and continuous replays prevent them. The promise therefore still counts all crashes within `history_ms`.
+
+**Tests.** `copies_after_a_crash_keep_the_history_through_further_crashes` and `copies_after_a_crash_wait_for_the_end_of_the_replays` fail without their parts of the fix.

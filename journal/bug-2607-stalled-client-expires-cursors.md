@@ -10,6 +10,9 @@
 
 **Cost.** On such a daemon, a paused client without a file has 15 s instead of 60 s, and then gets `slow_reader`.
 
-**Limit.** A leaf does not know the replicas' reach, so it uses its own `history_ms`. `tests/open_bugs/bug_2607_stalled_client_expires_cursor_on_leaf.py` is the expected failure.
+**Second fix.** A leaf did not know the replicas' reach, so it used its own `history_ms`, and so did a ring member beside followers. From protocol version 9, an inventory states the reach of a store that has evicted messages. A stop that has waited 0.5 s for a backlog surveys the replicas, and repeats that, because the evictions can begin during the wait.
+The second shortest reach counts, so one small store shortens no wait. A forecast from the recorded rate was rejected on paper: a short burst would cut off slow readers although the history lasts.
 
-**Test.** `stalled_client_does_not_expire_the_cursor_of_another` fails without the fix.
+**Limit.** At version 8, a leaf still uses its `history_ms`.
+
+**Test.** `stalled_client_does_not_expire_the_cursor_of_another` fails without the fix, and `tests/open_bugs/fixed_2607_stalled_client_expires_cursor_on_leaf.py` without the second.

@@ -24,6 +24,7 @@
 
 **Cost.** During replays, a busy follower's link can carry its recorded rate once more, and twice at version 8.
 
-**Limit.** One origin's holders together serve 40 MiB/s of a quiet group. So more than about 40 daemons that replay the same 1 MB/s at once still fall behind, because the join follows the replay.
+**Limit.** One origin's holders together serve 40 MiB/s of a quiet group. So more than about 40 daemons that replay the same 1 MB/s at once are slower than the expiry. A replay of groups has a fixed end, so it fails only if it takes longer than the history lasts: by calculation, with 240 daemons and a gap of 10 s.
+`replays_of_one_feed_on_all_daemons_outrun_the_expiry` is the expected failure. No fix was tried.
 
 **Tests.** `all_holders_serve_one_senders_messages_from_version_9` and `replay_catches_up_with_a_feed_above_the_least_rates`.

@@ -8,6 +8,6 @@
 
 **Fix.** The process keeps the store while it searches, for up to `history_ms`. An incarnation in the same generation continues with it, and a quorum in another one discards it.
 
-**Not covered.** A daemon that learns of its removal while it still acts as a replica, as after a pause of over `removal_timeout`, discards the store as before. That reply has no reason, and a divergence causes it too. Serving messages at wrong positions would be worse than one lost copy, so such a pause counts like a crash. With followers, nothing replaces a crashed holder's copy, and `tests/open_bugs/bug_2204_crashes_in_turn_lose_history.py` is the expected failure.
+**Not covered.** A daemon that learns of its removal while it still acts as a replica, as after a pause of over `removal_timeout`, discards the store as before. That reply has no reason, and a divergence causes it too. Serving messages at wrong positions would be worse than one lost copy, so such a pause counts like a crash. The other holders then [replace that copy](bug-2204-history-delays-a-majoritys-restart.md#crashes-in-turn).
 
 **Test.** `daemon_keeps_its_history_across_incarnations` fails without the fix.

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ordercast_sim::HostSet;
 use ordercast_wire::request::Service;
 
 use super::*;
 
 const HISTORY_BYTES: usize = 4 << 20;
 const PAYLOAD_BYTES: usize = 5000;
+/// One message in this many is for the group `quiet`.
+const QUIET_INTERVAL: usize = 200;
 const DOMAIN_COUNT: usize = 3;
 
 /// The 9 followers have space for about 1,900 messages of the sender, and its holders for 800.
@@ -17,15 +20,15 @@ struct BusyCluster {
     message_count: usize,
 }
 
-impl BusyCluster {
-    fn start_cluster(protocol_version: u8, failure_domain_count: usize) -> Self {
-        let mut parameters = Parameters { failure_domain_count, ..build_follower_parameters() };
-        (parameters.settings.protocol_version, parameters.tuning.history_bytes) = (protocol_version, HISTORY_BYTES);
-        parameters.tuning.history_duration = 300 * SECOND;
-        Self::start_with(parameters)
-    }
+fn build_busy_parameters(protocol_version: u8, failure_domain_count: usize) -> Parameters {
+    let mut parameters = Parameters { failure_domain_count, ..build_follower_parameters() };
+    (parameters.settings.protocol_version, parameters.tuning.history_bytes) = (protocol_version, HISTORY_BYTES);
+    parameters.tuning.history_duration = 300 * SECOND;
+    parameters
+}
 
-    fn start_with(parameters: Parameters) -> Self {
+impl BusyCluster {
+    fn start_cluster(parameters: Parameters) -> Self {
         let mut simulation = Simulation::form_cluster(parameters);
         simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
         simulation.run_for(SECOND);
@@ -35,10 +38,10 @@ impl BusyCluster {
         Self { cluster: HistoryCluster { simulation, cursor, reader_count: 0 }, sender, message_count: 0 }
     }
 
-    /// Sends 1 MB/s. One message in 50 is for the group `quiet`.
+    /// Sends 1 MB/s.
     fn send_messages(&mut self, count: usize) {
         for _ in 0..count {
-            let group = if self.message_count.is_multiple_of(50) { "quiet" } else { "busy" };
+            let group = if self.message_count.is_multiple_of(QUIET_INTERVAL) { "quiet" } else { "busy" };
             assert!(self.cluster.simulation.cluster.send_message(
                 self.sender,
                 Service::Agreed,
@@ -87,22 +90,28 @@ impl BusyCluster {
     }
 }
 
-/// Each round covers the segments that are moving. The holders answer a survey later than their targets.
+/// Each round covers the segments that are moving, and the holders answer a survey later than their targets. At this
+/// scale, several segments move between those answers. The moves continue until each replay has ended.
 #[test]
 fn replays_during_moves_have_every_message() {
     for protocol_version in [8, 9] {
-        let mut busy = BusyCluster::start_cluster(protocol_version, 0);
+        let mut parameters = build_busy_parameters(protocol_version, 0);
+        parameters.tuning.history_scale_factor = 8;
+        let mut busy = BusyCluster::start_cluster(parameters);
         busy.send_messages(600);
         let (holders, leaf) = (busy.list_first_owners(), busy.cluster.list_hosts(Role::Leaf)[0]);
-        let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+        let delay = Impairment::Delay { probability: 1.0, min: 40 * MILLISECOND, max: 40 * MILLISECOND };
         let rule = LinkRule::impair_inbound(&holders, Filter::Kind("History"), delay);
+        let rule = LinkRule { sources: HostSet::Only(vec![leaf]), ..rule };
         busy.cluster.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
-        for index in 0..12 {
-            let (min_count, after) = (busy.message_count / 50, (index % 2 == 0).then_some(busy.cluster.cursor));
+        for index in 0..4 {
+            let (min_count, after) =
+                (busy.message_count / QUIET_INTERVAL, (index % 2 == 0).then_some(busy.cluster.cursor));
             let replay = busy.cluster.start_replay(leaf, after, &["quiet"]);
-            busy.send_messages(75);
-            let result = busy.cluster.wait_for_results(&[replay])[0];
-            assert!(result.gap.is_none() && result.message_count >= min_count, "{result:?} at index {index}");
+            busy.send_messages(240);
+            let result = get_replay_result(&busy.cluster.simulation.cluster, replay);
+            let is_complete = result.is_some_and(|result| result.gap.is_none() && result.message_count >= min_count);
+            assert!(is_complete, "{result:?} at index {index}");
             assert!((0..18).all(|host| busy.cluster.get_counters(host).history_bytes <= HISTORY_BYTES as u64));
         }
         busy.assert_distinct_owners(|host| host);
@@ -112,7 +121,7 @@ fn replays_during_moves_have_every_message() {
 
 #[test]
 fn moves_outlast_the_stop_and_the_silence_of_their_targets() {
-    let mut busy = BusyCluster::start_cluster(9, 0);
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, 0));
     busy.send_messages(900);
     let (targets, cluster) = (busy.list_first_owners(), &mut busy.cluster.simulation.cluster);
     assert!(targets.iter().all(|&host| cluster.get_node(host).unwrap().get_counters().history_copied_bytes > 0));
@@ -131,7 +140,7 @@ fn moves_outlast_the_stop_and_the_silence_of_their_targets() {
 
 #[test]
 fn replay_reports_the_gap_once_all_followers_are_full() {
-    let mut busy = BusyCluster::start_cluster(9, 0);
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, 0));
     busy.send_messages(3000);
     let cursor = busy.cluster.cursor;
     assert!((0..18).all(|host| busy.cluster.get_counters(host).history_bytes <= HISTORY_BYTES as u64));
@@ -142,7 +151,7 @@ fn replay_reports_the_gap_once_all_followers_are_full() {
 
 #[test]
 fn moves_keep_the_copies_in_distinct_failure_domains() {
-    let mut busy = BusyCluster::start_cluster(9, DOMAIN_COUNT);
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, DOMAIN_COUNT));
     busy.send_messages(1200);
     busy.assert_distinct_owners(|host| host % DOMAIN_COUNT);
     busy.finish_with_complete_replay();
@@ -151,7 +160,7 @@ fn moves_keep_the_copies_in_distinct_failure_domains() {
 /// Bug 2602. The owners stop one at a time, and then together.
 #[test]
 fn stops_keep_the_copies_in_distinct_failure_domains() {
-    let mut busy = BusyCluster::start_cluster(9, DOMAIN_COUNT);
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, DOMAIN_COUNT));
     busy.send_messages(100);
     busy.assert_distinct_owners(|host| host % DOMAIN_COUNT);
     for range in [0..1, 1..2, 2..3, 0..3, 0..2] {
@@ -166,7 +175,7 @@ fn stops_keep_the_copies_in_distinct_failure_domains() {
 #[test]
 fn copies_after_a_crash_keep_the_history_through_further_crashes() {
     for protocol_version in [8, 9] {
-        let mut busy = BusyCluster::start_cluster(protocol_version, 0);
+        let mut busy = BusyCluster::start_cluster(build_busy_parameters(protocol_version, 0));
         busy.send_messages(100);
         for _ in 0..=COMMIT_COPIES {
             let owners = busy.list_first_owners();
@@ -183,7 +192,7 @@ fn copies_after_a_crash_keep_the_history_through_further_crashes() {
 /// Bug 2204. The replays of the crashed daemon's clients need the whole rate of the other holders.
 #[test]
 fn copies_after_a_crash_wait_for_the_end_of_the_replays() {
-    let mut busy = BusyCluster::start_cluster(9, 0);
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, 0));
     busy.send_messages(100);
     let (owners, leaf) = (busy.list_first_owners(), busy.cluster.list_hosts(Role::Leaf)[0]);
     for index in 0..20 {
@@ -207,7 +216,7 @@ fn scale_down_keeps_each_message_on_distinct_daemons() {
         (parameters.settings.protocol_version, parameters.settings.commit_copies) = (protocol_version, COMMIT_COPIES);
         (parameters.tuning.replica_count, parameters.tuning.is_replica_eligible) = (Some(18), true);
         parameters.tuning.history_duration = 300 * SECOND;
-        let mut busy = BusyCluster::start_with(parameters);
+        let mut busy = BusyCluster::start_cluster(parameters);
         let cluster = &mut busy.cluster.simulation.cluster;
         let senders = Vec::from_iter((0..6).map(|host| cluster.connect_client(host, "origin").unwrap()));
         for host in 6..18 {
