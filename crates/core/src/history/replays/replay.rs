@@ -179,14 +179,15 @@ impl Replay {
             true => directory.find_limit_position(context).max(directory.find_proven_limit_position(context)),
             false => directory.find_proven_limit_position(context),
         };
+        let loss_wait = context.get_duration(Timeouts::HISTORY_LOSS_WAIT);
         let position = if is_lost { position.min(limit_position) } else { position };
-        if self.pending_start < position && self.pending_start <= limit_position {
+        // After a short wait, a result that needs no evidence omits only what a slow first search would have.
+        let is_sufficient = position <= limit_position && !failure.has_lasted(directory, loss_wait);
+        if self.pending_start < position && self.pending_start <= limit_position && !is_sufficient {
             // The wait for evidence must not omit what an earlier search has found, so that result becomes a cursor.
             (self.span.after, self.needs_start) = (self.pending_start.min(self.span.through), false);
             (self.is_from_oldest, self.failure) = (false, None);
-        } else if position <= limit_position
-            || failure.is_confirmed(directory, context.get_duration(Timeouts::HISTORY_LOSS_WAIT))
-        {
+        } else if position <= limit_position || failure.is_confirmed(directory, loss_wait) {
             (self.span.after, self.needs_start) = (position.min(self.span.through), false);
         } else {
             self.pending_start = self.pending_start.min(position);
