@@ -154,9 +154,6 @@ impl History {
         if store.backfill.is_some_and(|backfill| backfill.is_pending(context)) {
             sources.push(context.config.address);
         }
-        // The reach of a daemon that has evicted nothing only states how long that has been a replica.
-        let reach = store.measure_reach(context.now, context.config.tuning.history_duration);
-        let reach = reach.filter(|_| context.counters.history_eviction_count > 0);
         Box::new(Inventory {
             spans: store.list_spans(),
             expired_position: store.expired_position,
@@ -167,7 +164,7 @@ impl History {
             daemons: Vec::new(),
             details: InventoryDetails {
                 domain_digest: environment.compute_domain_digest(),
-                reach,
+                reach: store.measure_limited_reach(context),
                 expiry: Some(store.describe_expiry(context)),
                 last_resort_bytes: free_bytes.filter(|_| is_excluded),
             },

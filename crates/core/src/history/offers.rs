@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::Environment;
 use super::directory::{Directory, Source};
@@ -28,6 +29,9 @@ use crate::transport::context::Context;
 const MAX_URGENT_COUNT: usize = 12;
 /// The segments that one poll examines.
 const MAX_EXAMINED_COUNT: usize = 32;
+/// An exit copies the segments that have an owner for at most the history's reach divided by this. The daemon's clients
+/// cannot reconnect meanwhile, and their cursors expire.
+const REACH_DIVISOR: u32 = 4;
 
 struct OpenOffer {
     target: SocketAddr,
@@ -85,6 +89,8 @@ struct Pass {
     /// Those without an owner for which no target remains.
     refused_segments: Vec<(Shard, Span)>,
     started_at: Time,
+    /// How long a message stayed in the store at that time.
+    reach: Duration,
     /// When a copy was last completed, or the store was last read. A small window can need seconds for one segment.
     progress_at: Time,
     /// The counter `history_sent_bytes` at that time.
@@ -133,6 +139,7 @@ impl Pass {
                 offers: Vec::new(),
                 refused_segments: Vec::new(),
                 started_at: context.now,
+                reach: store.measure_limited_reach(context).unwrap_or(context.config.tuning.history_duration),
                 progress_at: context.now,
                 sent_bytes: 0,
                 avoids_busy_targets: false,
@@ -367,8 +374,11 @@ impl Pass {
             context.get_absence_limit()
         };
         // Before the removal, all daemons that stop with this one wait for it.
-        let is_extended = self.cause == Cause::Exit && self.iterate_unowned().next().is_some();
-        let max_duration = context.get_absence_limit() * if is_extended { 2 } else { 1 };
+        let max_duration = match self.cause {
+            Cause::Exit if self.iterate_unowned().next().is_some() => 2 * context.get_absence_limit(),
+            Cause::Exit => context.get_absence_limit().min(self.reach / REACH_DIVISOR),
+            _ => context.get_absence_limit(),
+        };
         let has_ended = (self.segments.is_empty() && self.offers.is_empty())
             || context.check_deadline(self.progress_at + stall_limit)
             || (self.is_urgent() && context.check_deadline(self.started_at + max_duration));

@@ -114,6 +114,12 @@ impl HistoryStore {
         Some(if self.is_enabled() { max_duration.min(now - start_time) } else { Duration::ZERO })
     }
 
+    /// Likewise, if this daemon has evicted messages. Otherwise, that only states how long it has been a replica.
+    pub(super) fn measure_limited_reach(&self, context: &Context) -> Option<Duration> {
+        let reach = self.measure_reach(context.now, context.config.tuning.history_duration);
+        reach.filter(|_| context.counters.history_eviction_count > 0)
+    }
+
     /// Notes that the messages since `time` are being added.
     fn extend_reach(&mut self, time: SignedTime) {
         self.start_time =

@@ -105,6 +105,26 @@ fn rolling_restart_keeps_a_history_that_one_stop_cannot_copy() {
     }
 }
 
+/// Bug 4744. The store is full and reaches back 2 s, and its third copy would take 10 s.
+#[test]
+fn redundant_copies_delay_an_exit_by_less_than_the_reach() {
+    let mut parameters = disable_followers(build_ring_parameters(5, 3));
+    (parameters.settings.commit_copies, parameters.tuning.history_bytes) = (3, 4 << 20);
+    let mut simulation = FilledCluster::start_cluster(parameters, 0).simulation;
+    let members = simulation.cluster.list_ring_members();
+    let sender = simulation.cluster.connect_client(members[0], "origin").unwrap();
+    simulation.cluster.inject_fault(FilledCluster::build_slow_links(&members));
+    for index in 0..800 {
+        if index == 500 {
+            simulation.cluster.inject_fault(Fault::Stop(vec![members[1]]));
+        }
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g"], PAYLOAD_BYTES));
+        simulation.run_for(5 * MILLISECOND);
+    }
+    assert!(simulation.cluster.get_node(members[1]).is_none(), "the daemon runs 1.5 s after its signal");
+    simulation.finish_run();
+}
+
 /// Returns 3 hosts, of which only the first can be a replica while it runs.
 fn start_beside_leaf_only_hosts(history_bytes: usize, message_count: usize) -> FilledCluster {
     let mut simulation = Simulation::new(build_parameters(3));
