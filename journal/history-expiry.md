@@ -5,7 +5,7 @@
 **Invariant.** A replay omits a message without a notice only if every daemon has answered and the history is incomplete there, or if the message has reached a limit that no answering daemon exceeds.
 
 **Decision.** Each inventory states `history_ms` and `history_bytes`, and the position that this daemon itself has reached by each. For each limit, only the daemons with its highest value count (`history/expiry.rs`). A position that an exiting daemon has passed on is no such evidence, and only selects `expired` instead of `lost`.
-A replay that has to wait keeps the result of its first search. If that is about to expire it starts there, and if it has expired the replay ends with `expired`.
+A replay that has to wait keeps the result of its first search. If that is about to expire it starts there, and if it has expired the replay ends with `expired`. In the first second, a later result that needs no evidence replaces it: in history seed 2, a replay under datagram loss otherwise got `expired` after 0.6 s.
 
 | Rule | Result |
 | --- | --- |

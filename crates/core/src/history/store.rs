@@ -512,6 +512,24 @@ mod tests {
         assert_eq!((store.list_spans().len(), store.expired_position), (0, 1));
     }
 
+    /// Bug 3003.
+    #[test]
+    fn released_segment_is_readable_until_its_memory_is_needed() {
+        let (mut environment, mut store) =
+            (Environment::default(), build_store((1..=3).map(|each| (Shard::Log, each))));
+        environment.config.tuning.history_bytes = store.get_memory_bytes();
+        let context = &mut environment.create_context();
+        store.enforce_limits(context, None, 0);
+        store.release_segment(context, Shard::Log, Span { after: 0, through: 1 });
+        store.enforce_limits(context, None, 0);
+        assert_eq!(store.list_spans(), [(Shard::Log, Span { after: 1, through: 3 })]);
+        assert_eq!(store.iterate_readable(Shard::Log, 0).count(), 3);
+        store.insert_segment(Shard::Log, build_segment(4));
+        store.enforce_limits(context, None, 0);
+        assert_eq!([0, 1].map(|position| store.iterate_readable(Shard::Log, position).count()), [0, 3]);
+        assert_eq!((store.expired_position, store.get_free_bytes()), (0, 0));
+    }
+
     /// Bug 4101.
     #[test]
     fn recent_shard_of_a_full_store_is_not_about_to_expire() {
