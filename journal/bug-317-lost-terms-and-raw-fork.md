@@ -16,11 +16,18 @@
 
 **Another PID namespace.** The first fix assumed that the daemon cannot check a process without an id. `SO_PEERPIDFD` gives it a descriptor for that process, at three system calls for each such connection and heartbeat.
 
-**Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, and an exit whose process id is reused within one heartbeat. `tests/open_bugs/bug_317_exec_beside_raw_child_keeps_member.py` is the expected failure for the first.
+**Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, for which `tests/open_bugs/bug_317_exec_beside_raw_child_keeps_member.py` is the expected failure.
 A pidfd from the client would let a passed descriptor block the daemon again (bug 206).
+
+**A reused process id.** The daemon now asks `SO_PEERPIDFD` first for every process, and its cache of running processes also has the pidfd's inode. That closes this case from Linux 6.5, or from 6.9 if the new process is a client too.
+It costs three more system calls for each connection, and for each process and heartbeat. The test is `exit_is_detected_although_another_process_has_the_id`.
 
 **Failed attempt.** A child inherits no `fcntl` lock, so in a Python prototype a process locked a memfd that its observer checked. That detected both an exit and an `exec` beside a raw child.
 But a running process also lost the lock when it closed a duplicate of that descriptor, or opened and closed it through `/proc/self/fd`. The daemon would then disconnect a running leader with the cause `disconnect`, which starts another term at once. That is worse than a late view.
+
+**Second attempt, not integrated.** In another Python prototype, the process took an `flock` on its own open file description of a memfd, mapped it with `MADV_DONTFORK`, and closed the descriptor. The mapping alone then holds the lock.
+Beside a raw child, the observer saw the lock released at an exit and at an `exec`, and held after a closed duplicate and after `closerange`. It needs neither a process id nor Linux 6.5, so it would close both remaining cases.
+A client that never takes the lock, as at its descriptor limit, looks like one that has exited. So the handshake needs a capability, a passed descriptor on both transports, and a confirmation, and the daemon one more descriptor for each connection. That was not built.
 
 **Test.** `test_exit_disconnects_while_child_lives`, also with a zombie and with the daemon in a PID namespace, and `child_neither_uses_nor_keeps_inherited_connection`. The Rust test fails without the fix, and the Python test was an expected failure before it.
 `test_connection_without_the_capability_outlasts_its_process` covers other clients.

@@ -9,9 +9,14 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 
-/// The id of the process that has connected a socket, or `None` if that process is outside the daemon's PID namespace.
+/// The process that has connected a socket.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct OwnerProcess(Option<Pid>);
+pub struct OwnerProcess {
+    /// `None` if the process is outside the daemon's PID namespace.
+    id: Option<Pid>,
+    /// That of its pidfd, which from Linux 6.9 differs between two processes with one `id`.
+    inode: Option<u64>,
+}
 
 fn is_exit_reported(process_descriptor: &OwnedFd) -> bool {
     poll(&mut [PollFd::new(process_descriptor, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
@@ -19,14 +24,20 @@ fn is_exit_reported(process_descriptor: &OwnedFd) -> bool {
 
 impl OwnerProcess {
     pub fn from_stream(stream: &UnixStream) -> Option<Self> {
-        Some(Self(Pid::from_raw(getsockopt(stream, sockopt::PeerCredentials).ok()?.pid())))
+        let id = Pid::from_raw(getsockopt(stream, sockopt::PeerCredentials).ok()?.pid());
+        let descriptor = getsockopt(stream, sockopt::PeerPidfd).ok();
+        Some(Self { id, inode: descriptor.and_then(|descriptor| Some(rustix::fs::fstat(descriptor).ok()?.st_ino)) })
     }
 
     /// Skips the system calls, which take several microseconds, if `running_processes` has this process. Otherwise adds it
     /// unless it has exited or has no id.
     pub fn check_exit(self, stream: &UnixStream, running_processes: &mut HashSet<Self>) -> bool {
-        match self.0 {
-            Some(id) => running_processes.insert(self) && has_process_exited(id) && running_processes.remove(&self),
+        match self.id {
+            Some(id) => {
+                running_processes.insert(self)
+                    && (has_peer_exited(stream) || has_process_exited(id))
+                    && running_processes.remove(&self)
+            }
             None => has_peer_exited(stream),
         }
     }
@@ -52,5 +63,38 @@ pub fn has_peer_exited(stream: &UnixStream) -> bool {
             UnixStream::pair().is_ok_and(|(own_stream, _)| getsockopt(&own_stream, sockopt::PeerPidfd).is_ok())
         }
         Err(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+    use std::os::unix::process::CommandExt;
+    use std::process::Command;
+
+    use nix::sys::socket::{AddressFamily, SockFlag, SockType, UnixAddr, connect, socket};
+
+    use super::*;
+
+    /// Bug 317. This process stands for the one that has reused the id, and is a client too.
+    #[test]
+    #[allow(unsafe_code)]
+    fn exit_is_detected_although_another_process_has_the_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("daemon.sock");
+        let (listener, address) = (UnixListener::bind(&path).unwrap(), UnixAddr::new(&path).unwrap());
+        let client = socket(AddressFamily::Unix, SockType::Stream, SockFlag::SOCK_CLOEXEC, None).unwrap();
+        let (mut command, descriptor) = (Command::new("true"), std::os::fd::AsRawFd::as_raw_fd(&client));
+        // SAFETY: `connect` is async-signal-safe.
+        let mut child = unsafe { command.pre_exec(move || Ok(connect(descriptor, &address)?)) }.spawn().unwrap();
+        let (stream, own_stream) = (listener.accept().unwrap().0, UnixStream::pair().unwrap().0);
+        let [owner, own_process] = [&stream, &own_stream].map(|stream| OwnerProcess::from_stream(stream).unwrap());
+        child.wait().unwrap();
+        if owner.inode == own_process.inode {
+            return println!("skipped: the test needs Linux 6.9");
+        }
+        let mut running_processes = HashSet::new();
+        assert!(!own_process.check_exit(&own_stream, &mut running_processes));
+        assert!(OwnerProcess { id: own_process.id, ..owner }.check_exit(&stream, &mut running_processes));
     }
 }
