@@ -108,8 +108,24 @@ Two such intervals are long, and could be shortened:
 
 | State | Expected failure | Why it has no checksum |
 | --- | --- | --- |
-| A daemon's member lists and local recipients | `corrupt_member_list_is_not_delivered` | Each local join would have to verify the whole list, and each message the whole set of its recipients. Not built |
-| A frame in a client's queue | `frame_that_changes_in_the_queue_is_rejected` | It needs a change of the client protocol, which the libraries of 1f108d6 could not use. Not built |
+| A daemon's local recipients | None | Each message would have to verify the whole set. Not built. The [member lists](#member-lists) have one now |
+| A frame in a client's queue | `frame_that_changes_in_the_queue_is_rejected` | It needs a change of the client protocol, which the libraries of 1f108d6 could not use. See the [attempt](#attempt-a-checksum-for-each-frame-in-a-queue) |
 
 Datagram headers, and control records before their encoding, have only the authentication on the network.
 A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.
+
+## Member lists
+
+**The proofs, checked.** Both hold: a daemon with one stream cannot tell an omission from a message that was not due, and some instruction follows each last check.
+The reason against a checksum of the member lists did not. A local join copies the whole list anyway, and a suspension scans it.
+
+**Fix.** Each list has the sum of its bytes, which a change updates from the changed members alone. The daemon verifies it before it builds a view from the list, and gives `daemon_removed` after a mismatch.
+The sum has 8 bits, so that it is computed as fast as the copy. It detects every change of one byte, and misses one in 256 others. The local recipients still have no checksum.
+
+**Test.** `corrupt_member_list_is_not_delivered` was the expected failure.
+
+## Attempt: a checksum for each frame in a queue
+
+A prototype appended a CRC to each frame of both shared-memory queues, and the reader verified it. `frame_that_changes_in_the_queue_is_rejected` then passed.
+But the trailer changes the queues' byte counts. `queue_equals_its_model` and one test of a graceful stop failed, and two suites of the Rust library had not ended after 45 s. Those were not traced.
+A complete version needs a capability, a second layout for the libraries of 0.3.0, and a CRC of each delivery, and would still leave the socket transport and the client's own copy unchecked. It was not kept.

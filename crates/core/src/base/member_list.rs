@@ -1,5 +1,6 @@
 //! A group's members in join order, in the encoding of a view's snapshot.
 
+use std::num::Wrapping;
 use std::ops::Range;
 
 use ordercast_wire::event::{Member, Members, ViewCause};
@@ -22,16 +23,24 @@ pub(crate) fn locate_members(members: &[u8]) -> impl Iterator<Item = (u64, Range
     std::iter::successors(locate_member(members, 0), |(_, range)| locate_member(members, range.end))
 }
 
+/// A checksum that detects any change of one byte, and costs less than a copy of `members`.
+pub(crate) fn sum_bytes(members: &[u8]) -> Wrapping<u8> {
+    members.iter().copied().map(Wrapping).sum()
+}
+
 impl MemberList {
     pub fn get_members(&self) -> Members<'_> {
         Members(&self.0)
     }
 
     /// Applies the view of a join or a removal. Unless they join, the `changed` members are in the order of this list.
-    pub fn apply_change(&mut self, cause: ViewCause, changed: &[u8]) {
+    /// Returns what that adds to [`sum_bytes`] of the list.
+    pub fn apply_change(&mut self, cause: ViewCause, changed: &[u8]) -> Wrapping<u8> {
         if cause == ViewCause::Join {
-            return self.0.extend_from_slice(changed);
+            self.0.extend_from_slice(changed);
+            return sum_bytes(changed);
         }
+        let mut removed_sum = Wrapping(0);
         // Members from `kept_start` to `read_offset` stay, and have yet to move to `write_offset`.
         let (mut write_offset, mut kept_start, mut read_offset) = (0, 0, 0);
         for (changed_id, _) in locate_members(changed) {
@@ -40,6 +49,7 @@ impl MemberList {
                 if connection_id != changed_id {
                     continue;
                 }
+                removed_sum += sum_bytes(&self.0[range.clone()]);
                 if write_offset < kept_start {
                     self.0.copy_within(kept_start..range.start, write_offset);
                 }
@@ -52,5 +62,6 @@ impl MemberList {
         if (1..self.0.capacity() / 4).contains(&self.0.len()) {
             self.0.shrink_to_fit();
         }
+        -removed_sum
     }
 }

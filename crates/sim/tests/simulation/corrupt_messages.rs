@@ -236,9 +236,7 @@ fn notice_precedes_every_message_after_an_omitted_retained_one() {
     omit_retained_message().simulation.finish_run();
 }
 
-/// Bug 116: a daemon's own member lists have no checksum.
 #[test]
-#[should_panic(expected = "has a snapshot that differs")]
 fn corrupt_member_list_is_not_delivered() {
     let mut setup = Setup::start_cluster(3);
     let (leaf, cluster) = (setup.leaf, &mut setup.simulation.cluster);

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::Wrapping;
 
 use hashbrown::HashMap;
 use ordercast_wire::event::{Members, View, ViewCause};
@@ -10,10 +11,11 @@ use ordercast_wire::lease::is_election_group;
 use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
+use super::ItemError;
 use super::prefix_load::{PrefixLoad, are_subscribers_dense};
 use super::state_views::StateViews;
 use super::{BYTES_PER_WORK_UNIT, MAX_PREFETCH_COUNT};
-use crate::base::member_list::{MemberList, locate_members};
+use crate::base::member_list::{MemberList, locate_members, sum_bytes};
 use crate::clients::submission::ClientTable;
 use crate::format::datagram::Malformed;
 use crate::format::group_table::{GroupCursor, GroupTable};
@@ -77,6 +79,15 @@ struct Membership {
     /// The sequencer's index of the group.
     index: u32,
     members: MemberList,
+    /// [`sum_bytes`] of `members`.
+    checksum: Wrapping<u8>,
+}
+
+impl Membership {
+    /// Precedes each view that is built from `members`.
+    fn verify_members(&self) -> Result<(), ItemError> {
+        if sum_bytes(&self.members.0) == self.checksum { Ok(()) } else { Err(ItemError::ChecksumMismatch) }
+    }
 }
 
 /// The number of groups of each local connection that has any.
@@ -168,7 +179,7 @@ impl Groups {
         self.names_by_index.insert(index, name.as_bytes().into());
         self.memberships.extend(locate_members(members).map(|(id, _)| (id, index)));
         *self.groups.find_or_insert_group(name.as_bytes(), Group::default).membership =
-            Membership { index, members: MemberList(members.to_vec()) };
+            Membership { index, members: MemberList(members.to_vec()), checksum: sum_bytes(members) };
         if name == DAEMON_GROUP {
             self.daemon_count = self.iterate_daemons().count();
         }
@@ -290,7 +301,7 @@ impl Groups {
         output: &mut dyn Output,
         clients: &mut ClientTable,
         frame: &[u8],
-    ) -> Result<usize, Malformed> {
+    ) -> Result<usize, ItemError> {
         let view = View::decode(split_frame(frame)?.1)?;
         let recipient_count = self.apply_view(output, clients, view, frame)?;
         if view.group == DAEMON_GROUP {
@@ -311,9 +322,9 @@ impl Groups {
         clients: &mut ClientTable,
         view: View,
         frame: &[u8],
-    ) -> Result<usize, Malformed> {
+    ) -> Result<usize, ItemError> {
         let group = self.groups.find_group_mut(view.group.as_bytes()).ok_or(Malformed)?;
-        group.membership.members.apply_change(view.cause, view.changed.0);
+        group.membership.checksum += group.membership.members.apply_change(view.cause, view.changed.0);
         group.deliver_view(output, clients, &self.closed_counts, frame);
         let (recipient_count, index) = (group.recipients.len(), group.membership.index);
         let changed_ids = locate_members(view.changed.0).map(|(id, _)| id);
@@ -326,6 +337,9 @@ impl Groups {
             clients.record_foreign_change(recipient.connection_id, member_count);
         }
         if view.cause == ViewCause::Join {
+            if !local_ids.is_empty() {
+                group.membership.verify_members()?;
+            }
             self.memberships.extend(changed_ids.map(|id| (id, index)));
             for connection_id in local_ids {
                 let recipient = Recipient::new(clients, connection_id);
@@ -377,7 +391,7 @@ impl Groups {
         output: &mut dyn Output,
         clients: &mut ClientTable,
         frame: &mut Vec<u8>,
-    ) -> Result<usize, Malformed> {
+    ) -> Result<usize, ItemError> {
         let Some((index, views)) = self.state_views.as_mut().and_then(|views| Some((views.pop_group_index()?, views)))
         else {
             self.state_views = None;
@@ -385,7 +399,9 @@ impl Groups {
         };
         let name = self.names_by_index.get(&index).ok_or(Malformed)?;
         let group = self.groups.find_group_mut(name).ok_or(Malformed)?;
+        group.membership.verify_members()?;
         views.apply_view(index, str::from_utf8(name).map_err(|_| Malformed)?, &mut group.membership.members, frame);
+        group.membership.checksum = sum_bytes(&group.membership.members.0);
         group.deliver_view(output, clients, &self.closed_counts, frame);
         let scanned_bytes = group.membership.members.0.len();
         Ok(group.recipients.len() * (1 + frame.len() / BYTES_PER_WORK_UNIT) + scanned_bytes / BYTES_PER_WORK_UNIT)
