@@ -21,8 +21,29 @@
 
 Two clusters on one machine that have the same key and the same daemon names delete each other's files, so their restarts count like reboots too. That failed four client tests, whose pairs shared a key and ran in parallel. Each pair now has its own.
 
-**What remains.** A daemon that moves to another machine or container and back, or changes both its user and its socket, is a clone.
+**What remains.** A daemon that changes both its user and its socket has moved, as below.
 
 **Tests.** `process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster`, and the other tests in `presence_file.rs`.
 
-**Open.** A daemon that returns to its old state files still revives a generation. `tests/open_bugs/bug_2004_moved_daemon_revives_generation.py` is the expected failure.
+## A move to another machine
+
+**Cause.** The process on the second machine has no record, and cannot remove the one on the first. Two things can reveal that.
+
+| The daemon moves | Fix |
+| --- | --- |
+| While the generation works | That generation has admitted the moved process. From protocol version 9, it disregards a record from before that incarnation's interval (`discard_stale_presence`) |
+| As the generation loses its quorum | The next one's founders see that they need a process without a record, while one of them has a record and a host is silent. They wait until the previous generation has timed out (`discovery/record_check.rs`). Each vote states those facts in a suffix, so this works at version 8 too |
+
+| Rejected on paper | Why |
+| --- | --- |
+| A record expires after one lease | A restart of over 1.3 s would end the generation again, which is [bug 740](bug-740-restart-ends-generation.md) |
+| Every founding beside a silent host waits | It is the only fix for founders without any record. A first start with one host down would take `removal_timeout`, and the first `connect` would fail |
+
+**Cost.** A majority of both restarted and rebooted or new hosts founds about `removal_timeout` later while a host is silent, so a `connect` can time out meanwhile. Four simulator tests had that in their set-up, and now reboot those hosts, with the same time limits:
+`daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generation`, `running_host_that_has_missed_a_change_does_not_block_a_cold_start`,
+`member_that_learns_its_promotion_late_inherits_no_expired_lease` and `leaf_that_is_resumed_on_late_datagrams_restores_no_quorum`. A probe has one more byte, and a vote four.
+
+**What remains.** No other founder has a record: the founders then have the inputs of a first start, and the old side those of a restart. Or the old side is paused during the wait.
+After an earlier move, the generation is at version 8, or has removed the moved process before the next generation formed.
+
+**Tests.** The module `moved_daemons` of the simulator, with two expected failures for what remains. The script of the former expected failure holds.

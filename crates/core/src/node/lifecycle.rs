@@ -17,7 +17,7 @@ use crate::Time;
 use crate::clients::submission::ClientTable;
 use crate::controller::placement::CpuMeter;
 use crate::format::config::GenerationRecord;
-use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly, decode_control};
+use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly, VoterState, decode_control};
 use crate::format::host_list::HostList;
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
@@ -223,7 +223,13 @@ impl Lifecycle {
             self.previous_generation_record.is_some_and(|record| context.now < self.started_at + record.founding_delay);
         if let NodeState::Searching(discovery) = &mut self.phase
             && !is_superseded
-            && discovery.poll_founding(context, &self.hosts, join_request, awaits_silent_hosts)
+            && let own_state = VoterState::new(
+                context,
+                self.previous_generation_record.is_some(),
+                join_request.last_generation.is_some(),
+                context.now - self.started_at,
+            )
+            && discovery.poll_founding(context, &self.hosts, join_request, awaits_silent_hosts, own_state)
         {
             let protocol_version = discovery.select_founding_version(context);
             self.phase = NodeState::Participating(Box::new(Participant::found_generation(

@@ -324,7 +324,8 @@ fn daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generat
     let generation = simulation.cluster.get_status(0).generation;
     simulation.cluster.inject_fault(Fault::Partition(vec![1]));
     configure_cluster(&mut simulation.cluster, &[4, 2], &[3, 4, 2], &[0, 1, 2]);
-    simulation.cluster.restart_daemons(&[4, 2]);
+    // With the generation file of host 2, the founding would wait for the end of the first cluster.
+    simulation.cluster.reboot_hosts(&[4, 2]);
     simulation.run_for(5 * SECOND);
     assert_eq!(simulation.cluster.get_status(2).state, State::Active);
     assert_eq!(simulation.cluster.get_status(0).generation, generation);

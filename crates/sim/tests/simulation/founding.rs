@@ -256,7 +256,8 @@ fn running_host_that_has_missed_a_change_does_not_block_a_cold_start() {
     simulation.start_cluster(3);
     let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0]));
     configure_cluster(&mut simulation.cluster, &current_hosts, &all_hosts, &all_hosts);
-    simulation.cluster.restart_daemons(&current_hosts);
+    // With the generation files of two hosts, this founding would wait for the end of the first generation.
+    simulation.cluster.reboot_hosts(&current_hosts);
     wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
     simulation.cluster.heal_fault(partition);
     wait_for_cluster(&mut simulation, &all_hosts, 15 * SECOND);

@@ -42,6 +42,7 @@ mod member_blame;
 mod member_replacement;
 mod membership_failures;
 mod modeled_faults;
+mod moved_daemons;
 mod nested_prefixes;
 mod network_failures;
 mod omitted_pauses;

@@ -183,7 +183,8 @@ fn member_that_learns_its_promotion_late_inherits_no_expired_lease() {
     let pause = cluster.inject_fault(Fault::Pause(vec![leader, kept_leaf]));
     cluster.inject_fault(Fault::Partition(minority.to_vec()));
     cluster.heal_fault(stop);
-    cluster.restart_daemons(&majority);
+    // With generation files, a founding that needs the two new hosts would wait for the end of the first generation.
+    cluster.reboot_hosts(&majority);
     let senders = send_periodically(&mut simulation, &majority, 2 * SECOND);
     assert!(simulation.cluster.get_unconfirmed_count(senders[0]) < 10, "the new generation does not order");
     [pause, learner_pause].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
@@ -205,7 +206,10 @@ fn leaf_that_is_resumed_on_late_datagrams_restores_no_quorum() {
     simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(&[member], Filter::All, delay)]));
     simulation.run_for(SECOND);
     simulation.cluster.inject_fault(Fault::Partition(vec![member]));
-    simulation.cluster.restart_daemons(&majority);
+    // With the leaf's generation file, a founding that needs the new host would wait for the end of the first generation.
+    let crash = simulation.cluster.inject_fault(Fault::Crash(majority.to_vec()));
+    simulation.cluster.get_config_mut(1).tuning.inherited_presence = None;
+    simulation.cluster.heal_fault(crash);
     let senders = send_periodically(&mut simulation, &[0, 1, 2], 4 * SECOND);
     assert!(simulation.cluster.get_unconfirmed_count(senders[1]) < 10, "the new generation does not order");
     assert!(simulation.cluster.events.iter().any(|reported| matches!(reported.event, Event::Resumption { .. })));

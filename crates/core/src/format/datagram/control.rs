@@ -99,6 +99,17 @@ pub(crate) struct ProbeOptions {
     pub has_surveyed: bool,
 }
 
+/// What the sender of a founding vote knows of an earlier generation. The default delays no founding.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct VoterState {
+    /// Whether it has a [`GenerationRecord`](crate::GenerationRecord).
+    pub has_record: bool,
+    /// Whether its process has neither inherited one nor been in a generation.
+    pub may_have_moved: bool,
+    /// Whether a generation that has lost its quorum at the start of that process can still exist.
+    pub is_recently_started: bool,
+}
+
 /// What a daemon without a generation states in its answer to a probe.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SearchState {
@@ -136,6 +147,8 @@ pub(crate) enum Control {
         options: Suffix<ProbeOptions>,
         /// See [`Tuning::max_founding_version`](crate::Tuning::max_founding_version).
         max_founding_version: Suffix<u8>,
+        /// Present in a founding vote.
+        voter_state: Suffix<Option<VoterState>>,
     },
     /// Answers a probe: the sender has no generation either.
     Searching {

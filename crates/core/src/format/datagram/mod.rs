@@ -13,7 +13,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
 use crate::format::restore_detection::Watermark;
-pub(crate) use control::{Control, Identity, ProbeOptions, ReattachRequest, RingMessage, SearchState};
+pub(crate) use control::{Control, Identity, ProbeOptions, ReattachRequest, RingMessage, SearchState, VoterState};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use limit::DatagramLimit;
 pub(crate) use limit::ProbeTag;

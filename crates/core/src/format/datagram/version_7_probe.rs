@@ -83,5 +83,6 @@ fn decode_version_7_probe(body: &[u8]) -> Result<Option<Control>, Malformed> {
         is_founding_vote: probe.is_founding_vote,
         options: probe.options,
         max_founding_version: Suffix::default(),
+        voter_state: Suffix::default(),
     }))
 }

@@ -30,7 +30,7 @@ impl IsolationProbe {
             let addresses = Vec::from_iter(addresses.filter(|&address| address != context.config.address));
             self.sent_count += 1;
             if let Some(index) = self.sent_count.checked_rem(addresses.len()) {
-                send_probe(context, join_request, &addresses[index..=index], false);
+                send_probe(context, join_request, &addresses[index..=index]);
             }
         }
     }

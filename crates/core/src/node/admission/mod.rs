@@ -86,7 +86,7 @@ impl Admission {
     pub fn poll_output(&mut self, context: &mut Context, phase: &mut NodeState) {
         self.refusals.poll_expiry(context);
         if !self.requested_addresses.is_empty() {
-            send_probe(context, &self.join_request, &std::mem::take(&mut self.requested_addresses), false);
+            send_probe(context, &self.join_request, &std::mem::take(&mut self.requested_addresses));
         }
         if let NodeState::Searching(discovery) = phase
             && let Some(&Host { ref name, address: Some(address) }) = discovery.take_marking_host(context)
@@ -250,6 +250,7 @@ impl Lifecycle {
                 is_founding_vote,
                 options: Suffix(options),
                 max_founding_version,
+                voter_state: Suffix(voter_state),
             } => {
                 let verdict =
                     admission.check_join_request(context, &self.phase, source, &join_request, &settings, options)?;
@@ -261,7 +262,8 @@ impl Lifecycle {
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
                         discovery.limit_founding_version(context, &join_request.name, max_founding_version.0);
-                        discovery.handle_probe(context, &self.hosts, source, &join_request, is_founding_vote, options);
+                        let vote = is_founding_vote.then(|| voter_state.unwrap_or_default());
+                        discovery.handle_probe(context, &self.hosts, source, &join_request, vote, options);
                     }
                     (_, NodeState::Participating(participant)) => {
                         participant.send_referral(context, source, options.accepts_follower)
@@ -289,7 +291,7 @@ impl Lifecycle {
                 let hosts = HostSample::select_entries(&context.config.hosts, usize::MAX);
                 let join_request = JoinRequest { hosts, ..admission.join_request.clone() };
                 let options = ProbeOptions { has_all_hosts: true, ..ProbeOptions::default() };
-                send_probe_with_options(context, join_request, &[source], false, options);
+                send_probe_with_options(context, join_request, &[source], None, options);
             }
             Control::Refusal(reply) if reply.process_id == admission.join_request.process_id => {
                 let RefusalReply { reason, .. } = reply;
@@ -401,11 +403,11 @@ mod tests {
                 &hosts,
                 get_address(1),
                 &voter,
-                true,
+                Some(Default::default()),
                 ProbeOptions { has_surveyed: true, ..ProbeOptions::default() },
             );
             discovery.handle_refusal(context, &hosts, get_address(2), &reply);
-            discovery.poll_founding(context, &hosts, &join_request, false)
+            discovery.poll_founding(context, &hosts, &join_request, false, Default::default())
         })
     }
 

@@ -84,7 +84,7 @@ impl Admission {
         if let Some(Successor { leader, .. }) = *successor
             && context.check_interval(admission_request_at, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
         {
-            send_probe(context, &self.join_request, &[leader], false);
+            send_probe(context, &self.join_request, &[leader]);
         }
         successor.is_some()
     }

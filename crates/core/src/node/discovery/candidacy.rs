@@ -88,6 +88,6 @@ impl Discovery {
                 .is_none_or(|time| context.now - time > DECISION_ROUND / 2 * get_probe_interval(context))
         };
         let addresses = Vec::from_iter(other_indexes.filter(is_due).filter_map(|index| config.hosts[index].address));
-        send_probe(context, join_request, &addresses, false);
+        send_probe(context, join_request, &addresses);
     }
 }

@@ -11,6 +11,7 @@
 
 mod candidacy;
 mod path_check;
+mod record_check;
 mod voter_survey;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,8 @@ use std::time::Duration;
 
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{
-    Control, ProbeOptions, SearchState, Suffix, compute_digest, encode_version_7_probe, write_encoded_control,
+    Control, ProbeOptions, SearchState, Suffix, VoterState, compute_digest, encode_version_7_probe,
+    write_encoded_control,
 };
 use crate::format::host_list::HostList;
 use crate::format::messages::admission::{JoinRequest, RefusalReply};
@@ -59,6 +61,7 @@ struct FoundingVote {
     /// See [`ProbeOptions`] for both.
     has_veto: bool,
     has_surveyed: bool,
+    voter_state: VoterState,
 }
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
@@ -118,25 +121,22 @@ fn list_addresses(context: &Context, indexes: impl Iterator<Item = Slot>) -> Vec
     indexes.filter_map(|index| context.config.hosts[usize::from(index)].address).collect()
 }
 
-pub(crate) fn send_probe(
-    context: &mut Context,
-    join_request: &JoinRequest,
-    destinations: &[SocketAddr],
-    is_founding_vote: bool,
-) {
-    send_probe_with_options(context, join_request.clone(), destinations, is_founding_vote, ProbeOptions::default());
+pub(crate) fn send_probe(context: &mut Context, join_request: &JoinRequest, destinations: &[SocketAddr]) {
+    send_probe_with_options(context, join_request.clone(), destinations, None, ProbeOptions::default());
 }
 
+/// With a `vote`, the probe is a founding vote.
 pub(crate) fn send_probe_with_options(
     context: &mut Context,
     join_request: JoinRequest,
     destinations: &[SocketAddr],
-    is_founding_vote: bool,
+    vote: Option<VoterState>,
     options: ProbeOptions,
 ) {
     let (settings, options) = (context.config.settings.clone(), Suffix(options));
     let max_founding_version = Suffix(get_max_founding_version(context));
-    let probe = Control::Probe { join_request, settings, is_founding_vote, options, max_founding_version };
+    let (is_founding_vote, voter_state) = (vote.is_some(), Suffix(vote));
+    let probe = Control::Probe { join_request, settings, is_founding_vote, options, max_founding_version, voter_state };
     context.broadcast_control(destinations, &probe);
 }
 
@@ -209,13 +209,14 @@ impl Discovery {
         hosts: &HostList,
         source: SocketAddr,
         join_request: &JoinRequest,
-        is_founding_vote: bool,
+        vote: Option<VoterState>,
         ProbeOptions { has_veto, has_surveyed, .. }: ProbeOptions,
     ) {
-        let is_valid_vote = is_founding_vote && join_request.hosts_digest == hosts.digest;
-        if let Some(index) = find_host(context, &join_request.name).filter(|_| is_valid_vote) {
+        let is_valid_vote = vote.is_some() && join_request.hosts_digest == hosts.digest;
+        if let Some((index, voter_state)) = find_host(context, &join_request.name).zip(vote).filter(|_| is_valid_vote) {
             let (received_at, is_list_confirmed) = (context.now, join_request.is_list_confirmed);
-            self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_veto, has_surveyed });
+            self.founding_votes[index] =
+                Some(FoundingVote { received_at, is_list_confirmed, has_veto, has_surveyed, voter_state });
         }
         let previous_index = context
             .config
@@ -324,7 +325,7 @@ impl Discovery {
         let accepts_follower =
             is_recent(context, self.redirected_at) && !is_recent(context, Some(self.first_redirected_at));
         let options = ProbeOptions { accepts_follower, ..ProbeOptions::default() };
-        send_probe_with_options(context, join_request.clone(), destinations, false, options);
+        send_probe_with_options(context, join_request.clone(), destinations, None, options);
     }
 
     pub fn handle_refusal(&mut self, context: &Context, hosts: &HostList, source: SocketAddr, reply: &RefusalReply) {
@@ -439,7 +440,7 @@ impl Discovery {
             return true;
         }
         let addresses = list_addresses(context, silent_hosts.iterate_slots());
-        send_probe(context, join_request, &addresses, false);
+        send_probe(context, join_request, &addresses);
         if self.survey_round_count > 0 {
             send_version_7_probe(context, join_request, &addresses);
         }
@@ -459,6 +460,7 @@ impl Discovery {
         hosts: &HostList,
         join_request: &JoinRequest,
         awaits_silent_hosts: bool,
+        own_state: VoterState,
     ) -> bool {
         let interval = context.get_duration(Timeouts::DISCOVERY_INTERVAL);
         if !context.check_interval(&mut self.probe_at, interval) {
@@ -485,7 +487,8 @@ impl Discovery {
             (self.survey_round_count, self.path_check, *self.silent_hosts) = (0, None, DaemonSet::default());
         } else if self.check_paths(context, requester.is_some())
             && self.survey_hosts(context, hosts, join_request)
-            && (!awaits_silent_hosts || self.list_silent_hosts(context).is_empty())
+            && (!(awaits_silent_hosts || self.awaits_previous_generation(context, hosts, own_state))
+                || self.list_silent_hosts(context).is_empty())
         {
             return true;
         }
@@ -519,7 +522,7 @@ impl Discovery {
                 ..ProbeOptions::default()
             };
             let destinations = config.hosts[candidate].address.as_slice();
-            send_probe_with_options(context, join_request.clone(), destinations, true, options);
+            send_probe_with_options(context, join_request.clone(), destinations, Some(own_state), options);
         }
         false
     }

@@ -57,7 +57,7 @@ impl Discovery {
             return true;
         }
         self.voter_survey.probed_duration += get_probe_interval(context);
-        send_probe(context, join_request, &addresses, false);
+        send_probe(context, join_request, &addresses);
         send_version_7_probe(context, join_request, &addresses);
         false
     }

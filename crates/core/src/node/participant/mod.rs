@@ -474,7 +474,7 @@ impl Participant {
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
-        send_probe(context, &self.join_request, &[address], false);
+        send_probe(context, &self.join_request, &[address]);
     }
 
     /// Answers a searching daemon, if this one is in contact with a working ring.

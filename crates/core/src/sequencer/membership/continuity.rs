@@ -7,9 +7,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::daemon_set::Slot;
+use crate::format::datagram::Identity;
 use crate::format::host_list::HostList;
 use crate::format::item::ClusterItem;
 use crate::sequencer::{Daemon, Sequencer};
+
+/// The first protocol version in which an admission compares the record with that of the previous incarnation.
+const STALE_RECORD_VERSION: u8 = 9;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::sequencer) struct Continuity {
@@ -50,6 +55,16 @@ impl Continuity {
 }
 
 impl Sequencer {
+    /// A record from before the interval of the incarnation in `previous_slot` is from another machine, so it says nothing
+    /// about that incarnation's later generations. The position 0 stands for the proof of a replaced generation instead.
+    pub(in crate::sequencer) fn discard_stale_presence(&self, previous_slot: Slot, identity: &mut Identity) {
+        if self.get_settings().protocol_version >= STALE_RECORD_VERSION
+            && (1..self.get_daemon(previous_slot).identity.presence_position).contains(&identity.presence_position)
+        {
+            identity.presence_position = u64::MAX;
+        }
+    }
+
     /// Returns the last position that a majority of `hosts` has consumed, as daemons that the proof covers.
     fn find_witnessed_position(&self, hosts: &HostList) -> Option<u64> {
         let witnesses = self.iterate_daemons().map(|(_, daemon)| daemon).filter(|daemon| {

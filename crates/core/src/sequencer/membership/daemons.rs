@@ -157,6 +157,7 @@ impl Sequencer {
             return;
         }
         if let Some(&slot) = self.slots_by_name.get(&identity.name) {
+            self.discard_stale_presence(slot, &mut identity);
             self.change_state(StateChange::Remove(RemovalReason::Restart), &DaemonSet::from_slot(slot));
         }
         let is_free = |&index: &usize| self.daemons[index].is_none() && !self.is_slot_departing(index as Slot);
