@@ -15,8 +15,10 @@ That member gives its notices and starts again. No format changes, and a member 
 
 In that case no protocol can help. Compare the run in which the restored member pauses at the moment of the snapshot, and the other one crashes then. Both survivors have the same state, clocks and inputs, and there they must continue:
 a majority is back within `removal_timeout`. A member could refuse to vote after every pause, but an ordinary pause beside a crash would then end the generation, and restored clocks would still hide the gap.
-A complete fix needs state outside the snapshot, such as the hypervisor's generation id. That was not built.
+A complete fix needs state outside the snapshot, such as the hypervisor's generation id.
 
 **Test.** `snapshots::restored_member_causes_no_gap_at_a_stale_member_that_has_seen_a_later_token` fails without the fix. `restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot` is an expected failure.
 
 **Script runs.** It held in 3 of 3 on ccc3240: the stale member's client gets `no_quorum`.
+
+**The hypervisor's counter.** [Its entry](vm-generation.md) checks this proof, and says what a daemon with that device avoids.

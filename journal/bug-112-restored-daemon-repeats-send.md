@@ -23,3 +23,13 @@ The expected failure `restored_daemon_reuses_no_connection_id_if_every_clock_omi
 
 **Script runs.** Since the fix of 681, `connect` waits for the admission, so the script cannot finish its set-up. A copy connects and sends on a thread instead. It still shows the duplicate on 1f108d6, and held in 3 of 3 runs with the fixes.
 So did its second case, in which an admitted daemon is cut off with a queued send at the snapshot. That case holds on 1f108d6 too.
+
+**The hypervisor's counter.** [Its entry](vm-generation.md) checks this proof, and says what a daemon with that device avoids.
+
+## Failed attempt: a round trip for each connection
+
+A resuming client's WELCOME already waits until the cluster has ordered its registration, which a restored daemon cannot achieve. The attempt made every client wait for that. It was not run against a restore.
+
+A daemon that cannot order then admits nobody: `connect` waits, and gets `no_quorum` after 9 s, where the guarantees let sends wait and then be refused.
+Four of the Rust library's 57 connection tests failed, among them `full_daemon_refuses_sends_and_keeps_those_of_exited_clients`. Of its 31 tests of limits, six had failed when the run was ended after 45 s. Those failures were not traced one by one.
+That trades a reused id, on a connection that gets a notice anyway, for failed calls in ordinary faults. It was not kept. The hypervisor's counter has no such cost.

@@ -142,3 +142,5 @@ That version lacked the rule for transfers, the two corrections and the fix of b
 **Expected failure.** `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered`.
 
 **Script runs.** On 693cd65 it held in 1 of 3. In the other two, the resumed daemons confirmed 1 of 5 sends. With the rounds it held in 3 of 3.
+
+**The proof** was [checked again](vm-generation.md#the-other-proofs).

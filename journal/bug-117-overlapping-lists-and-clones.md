@@ -39,3 +39,5 @@ Only the chosen design was built. Its first version superseded every searching d
 **Cost.** One datagram of about 25 bytes to each absent host in each second.
 
 **Tests.** The module `rival_generations`, and the mutations `no-rival-probe` and `superseded-founder`.
+
+**The hypervisor's counter.** [Its entry](vm-generation.md) checks this proof, and says what a daemon with that device avoids.

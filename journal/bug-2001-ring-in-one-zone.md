@@ -48,3 +48,12 @@ The test that showed this is that of [1620](bug-1620-stalls-hide-a-lag.md). It p
 **Tests.** `zone_spread` and `payload_survives_an_unlabeled_zone_whose_links_were_slow` in the simulator, and the mutation `one-holder-domain`.
 
 **Open.** A zone that is not contiguous can still have the ring's majority. `tests/open_bugs/bug_2001_unlabeled_zone_ends_generation.py` is the expected failure.
+
+## No default can close it
+
+Without labels, the daemons have the same inputs for every division of the hosts into zones, so they would have to tolerate the failure of every minority.
+Let a message be delivered while only a minority of the hosts has it, and let those fail. The survivors cannot deliver it. By "all or none" their members cannot stay connected, and the survivors cannot know which of their clients those are.
+So each delivery would have to wait for a copy on half of all hosts: 200 of 400, where it now waits for 5.
+
+**Attempt.** That is `ring_size = "all"` with a majority as `commit_copies`. With 18 real daemons and 10 copies, the crash of 6 hosts that were not contiguous disconnected nobody in one run.
+It is no default, because every host then receives every message, and the token visits all of them. Labels give the same tolerance with 5 copies.

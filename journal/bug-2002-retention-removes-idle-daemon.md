@@ -46,3 +46,11 @@ counted as active with the last payload that it had been sent, and could have lo
 **Limit.** A leaf that is suspended for lateness still needs every safe payload.
 
 **Tests.** `replicas::retention` in the simulator, and `archive_usage::tests`. The tail's model has a counterexample for each of the two rules that send skipped payloads.
+
+## No complete fix
+
+Let n daemons be suspended, and let each miss other messages of just under `retention_bytes`. To keep all of them, the running daemons must store n times that, and nothing is on a disk.
+Each has a fixed limit, so for some n the cluster must exceed it, refuse the other clients' sends, or remove a daemon. The guarantees exclude the first two, and allow the third with a notice.
+
+That bounds the sum of the replicas' limits, and not one limit. The expected failure has 48 MB of backlog and three members with 32 MiB each, so two copies of each message would just fit.
+Without followers, every member stores every message instead. Dividing an archive among the members would need the holders' handover and repair for it. That was not built.

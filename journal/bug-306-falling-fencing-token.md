@@ -42,3 +42,5 @@ Of the 13 that fail, 11 test the daemon's part of bugs 306, 317 and 822. The oth
 **Final fix.** Tokens no longer depend on a candidate's clock, so a reboot loses nothing that matters: see [`fencing-tokens.md`](fencing-tokens.md).
 
 **Open.** Tokens still fall if most clocks were ahead before a majority's reboot. `tests/open_bugs/bug_306_token_falls_after_reboot.py` is the expected failure.
+
+**The proof** was [checked again](vm-generation.md#the-other-proofs).

@@ -59,3 +59,5 @@ So the daemon would have to give a plain client a message that nobody has sent, 
 
 The argument against a complete fix assumed a longest lease of 1 h. [`longest-lease.md`](longest-lease.md) lowers that to a setting, and replaces the fourth to sixth fixes and the third fix's part for 1f108d6.
 A leader whose own clock omits a pause is outside the fault model, and keeps its expected failure.
+
+**The proof** was [checked again](vm-generation.md#the-other-proofs).

@@ -13,3 +13,5 @@
 **Final fix.** Tokens no longer depend on a candidate's clock, so a reboot loses nothing that matters: see [`fencing-tokens.md`](fencing-tokens.md).
 
 **Open.** The case that remains is that of 306. `tests/open_bugs/bug_306_token_falls_after_reboot.py` is the expected failure.
+
+**The proof** was [checked again](vm-generation.md#the-other-proofs).

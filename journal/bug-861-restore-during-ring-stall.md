@@ -15,3 +15,5 @@
 **Test.** `snapshots::daemon_restored_during_a_pause_of_its_old_ring_does_not_count_for_both` fails without the fix.
 
 **Script runs.** It held in 3 of 3 on e632b37.
+
+**The hypervisor's counter.** [Its entry](vm-generation.md) checks this proof, and says what a daemon with that device avoids.

@@ -27,3 +27,5 @@ Only state outside the snapshot, such as the hypervisor's generation id, disting
 `restored_witness_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot` is an expected failure.
 
 **Script runs.** It held in 3 of 3 with the fix.
+
+**The hypervisor's counter.** [Its entry](vm-generation.md) checks this proof, and says what a daemon with that device avoids.

@@ -36,3 +36,4 @@ mod system_limits;
 mod unreachable_daemons;
 #[cfg(feature = "next-version")]
 mod upgrades;
+mod vm_clock;

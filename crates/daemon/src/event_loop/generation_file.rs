@@ -17,9 +17,10 @@ use anyhow::Context;
 use ordercast_core::GenerationRecord;
 
 use super::lease_file::{is_absent, replace_file};
+use super::vm_clock::VmClock;
 use crate::config::{ClusterKey, Config};
 
-pub(super) const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// The file is in the first one that is writable. The service's own outlasts `RemoveIPC`, and a container's restart.
 const DIRECTORIES: [&str; 2] = ["/run/ordercast", "/dev/shm"];
 const FILE_NAME_PREFIX: &str = "ordercast-generation-";
@@ -39,6 +40,12 @@ pub(super) struct GenerationFile {
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
     owner: Option<String>,
     stored_generation_record: Option<GenerationRecord>,
+}
+
+/// Returns the kernel's boot id. With `vm_clock`, a restore from a snapshot changes the result like a reboot.
+pub(super) fn read_boot_id(vm_clock: Option<&VmClock>) -> std::io::Result<String> {
+    let suffix = vm_clock.map(|clock| format!("-{}", clock.initial_counter)).unwrap_or_default();
+    Ok(format!("{}{suffix}", fs::read_to_string(BOOT_ID_PATH)?.trim()))
 }
 
 fn parse_generation_record(text: &str, owner: &str, file_age: Duration) -> Option<GenerationRecord> {
@@ -74,9 +81,9 @@ fn measure_file_age(path: &Path) -> Duration {
 
 impl GenerationFile {
     /// Removes the file, and also returns its value. The caller has bound its sockets, so the previous process has ended.
-    pub fn open(config: &Config) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
+    pub fn open(config: &Config, vm_clock: Option<&VmClock>) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
         let keys = if config.file.hosts.is_empty() { &[][..] } else { &config.keys };
-        Self::open_in(DIRECTORIES.map(PathBuf::from).into(), &config.socket_path, &config.node.name, keys)
+        Self::open_in(DIRECTORIES.map(PathBuf::from).into(), &config.socket_path, &config.node.name, keys, vm_clock)
     }
 
     fn open_in(
@@ -84,6 +91,7 @@ impl GenerationFile {
         socket_path: &Path,
         daemon_name: &str,
         keys: &[ClusterKey],
+        vm_clock: Option<&VmClock>,
     ) -> anyhow::Result<(Self, Option<GenerationRecord>)> {
         let mut copy_path = socket_path.to_owned();
         copy_path.as_mut_os_string().push(".generation");
@@ -93,7 +101,7 @@ impl GenerationFile {
             suffixed_paths: Vec::new(),
             copy_path,
             daemon_name: daemon_name.to_owned(),
-            owner: fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim())),
+            owner: read_boot_id(vm_clock).ok().map(|id| format!("{id} {daemon_name}")),
             stored_generation_record: None,
         };
         file.suffixed_paths =
@@ -235,7 +243,7 @@ mod tests {
             keys: &[ClusterKey],
         ) -> (GenerationFile, Option<GenerationRecord>) {
             let directories = vec![self.0.path().join("absent"), self.0.path().to_owned()];
-            GenerationFile::open_in(directories, &self.0.path().join(socket_name), daemon_name, keys).unwrap()
+            GenerationFile::open_in(directories, &self.0.path().join(socket_name), daemon_name, keys, None).unwrap()
         }
 
         fn open_default_file(&self) -> (GenerationFile, Option<GenerationRecord>) {
@@ -303,7 +311,7 @@ mod tests {
     fn process_that_shares_only_the_socket_invalidates_the_value() {
         let host = Host::new();
         host.open_default_file().0.store_generation_record(RECORD).unwrap();
-        GenerationFile::open_in(Vec::new(), &host.0.path().join("daemon.sock"), "daemon", &[KEY]).unwrap();
+        GenerationFile::open_in(Vec::new(), &host.0.path().join("daemon.sock"), "daemon", &[KEY], None).unwrap();
         assert_eq!(host.open_default_file().1, None);
     }
 

@@ -25,6 +25,7 @@ mod scheduling;
 mod stop_outcome;
 mod token_file;
 mod version_file;
+mod vm_clock;
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -54,6 +55,7 @@ use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use self::token_file::TokenFile;
 use self::version_file::VersionFile;
+use self::vm_clock::VmClock;
 use crate::admin::{VariantName, get_build_info};
 use crate::clients::{ClientServer, MAX_ITERATION_DELAY};
 use crate::clock::{draw_unique_value, read_clock};
@@ -132,6 +134,7 @@ pub struct EventLoop {
 impl EventLoop {
     /// Binds the UDP and client sockets. `metrics_address` is only reported.
     pub fn new(config: &Config, metrics_address: Option<SocketAddr>) -> anyhow::Result<Self> {
+        let vm_clock = VmClock::from_environment()?;
         let network = Network::bind_sockets(config)?;
         let clients = ClientServer::bind(config.get_client_options(), read_clock())
             .with_context(|| format!("cannot listen at socket_path = {:?}", config.socket_path))?;
@@ -165,11 +168,11 @@ impl EventLoop {
         // The writes can have waited for a disk.
         let now = read_clock();
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
-        let (generation_file, generation_record) = GenerationFile::open(config)?;
+        let (generation_file, generation_record) = GenerationFile::open(config, vm_clock.as_ref())?;
         node_config.tuning.inherited_presence = generation_record;
         let token_file = TokenFile::open(&config.socket_path);
         let process_id = draw_unique_value();
-        let process_file = ProcessFile::open(config, process_id);
+        let process_file = ProcessFile::open(config, process_id, vm_clock.as_ref());
         node_config.tuning.ended_process_id = process_file.as_ref().and_then(|file| file.ended_process_id);
         let version_file = VersionFile::open(config, &node_config.tuning, process_id);
         node_config.tuning.last_protocol_version = version_file.version;
@@ -184,7 +187,7 @@ impl EventLoop {
             surveys: Surveys::default(),
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
-            restore_guard: RestoreGuard::new(now),
+            restore_guard: RestoreGuard::new(now, vm_clock),
             accepted_file,
             crash_marker: CrashMarker::create_file(config),
             lease_file,
@@ -228,6 +231,10 @@ impl EventLoop {
         let mut iteration_meter = IterationMeter::default();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
+            anyhow::ensure!(
+                !self.restore_guard.is_restored(),
+                "the daemon must start again: its host was restored from a snapshot"
+            );
             self.generation_file.store_generation_record(self.node.get_presence())?;
             self.version_file.store_version(self.node.get_last_protocol_version());
             iteration_meter.end_iteration();
@@ -275,6 +282,9 @@ impl EventLoop {
         let (now, has_datagrams) = self.read_datagrams(ready.network, wait_start);
         let read_stall = self.measure_read_stall(now, deferral);
         let has_requests = ready.clients || now >= self.clients_deadline;
+        if self.restore_guard.is_restored() {
+            return Ok(());
+        }
         if !(has_datagrams || has_requests || ready.calls || now >= self.node_deadline) {
             // The datagrams were rejected, or the shaper delays them.
             return Ok(());
@@ -355,7 +365,7 @@ impl EventLoop {
     /// The process can be paused between any two calls. Timers must not expire while the datagrams that would reset
     /// them are unread, so this reads again whenever the last check of the sockets, at `checked_at`, is not recent.
     fn read_datagrams(&mut self, mut readable: Readable, mut checked_at: Time) -> (Time, bool) {
-        let Self { node, network, clients, history, surveys, token_file, .. } = self;
+        let Self { node, network, clients, history, surveys, token_file, restore_guard, .. } = self;
         let (mut has_datagrams, mut handled_bytes) = (false, 0);
         let mut now = read_clock();
         for _ in 0..MAX_READ_COUNT {
@@ -365,6 +375,9 @@ impl EventLoop {
                 break;
             }
             readable = network.receive_datagrams(readable, |now, source, datagram, sender| {
+                if restore_guard.is_restored() {
+                    return;
+                }
                 has_datagrams = true;
                 handled_bytes += datagram.len();
                 if datagram.first() == Some(&CHUNK_MARKER) {

@@ -3,7 +3,7 @@
 //! A process locks the file while it exists, also while it is paused. The lock proves nothing about a copy of the file,
 //! so the content names the kernel's boot and the inode.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -11,7 +11,8 @@ use std::path::Path;
 use nix::fcntl::{Flock, FlockArg};
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
-use super::generation_file::BOOT_ID_PATH;
+use super::generation_file::read_boot_id;
+use super::vm_clock::VmClock;
 use crate::config::Config;
 
 const MAX_FILE_BYTES: u64 = 256;
@@ -25,13 +26,13 @@ pub(super) struct ProcessFile {
 
 impl ProcessFile {
     /// Returns `None` for a daemon without peers, and after an error, which only delays a change of the address.
-    pub fn open(config: &Config, process_id: u64) -> Option<Self> {
+    pub fn open(config: &Config, process_id: u64, vm_clock: Option<&VmClock>) -> Option<Self> {
         if config.file.hosts.is_empty() {
             return None;
         }
         let mut path = config.socket_path.clone();
         path.as_mut_os_string().push(".process");
-        let result = fs::read_to_string(BOOT_ID_PATH).and_then(|id| Self::lock_file(&path, id.trim(), process_id));
+        let result = read_boot_id(vm_clock).and_then(|id| Self::lock_file(&path, &id, process_id));
         let log_error = |error: &io::Error| {
             tracing::warn!(path = %path.display(), %error, "cannot prove the end of the previous process");
         };
@@ -81,7 +82,7 @@ mod tests {
         let directory = TempDir::new().unwrap();
         let [path, copy_path] = ["original", "copy"].map(|name| directory.path().join(name));
         let original = ProcessFile::lock_file(&path, "boot", 1).unwrap();
-        fs::copy(&path, &copy_path).unwrap();
+        std::fs::copy(&path, &copy_path).unwrap();
         assert_eq!(read_ended_id(&copy_path, "boot", 2), None);
         drop(original);
         assert_eq!(read_ended_id(&path, "other-boot", 3), None);

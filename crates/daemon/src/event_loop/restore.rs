@@ -6,6 +6,7 @@ use std::time::Duration;
 use ordercast_core::status::State;
 use ordercast_core::{Node, Time};
 
+use super::vm_clock::VmClock;
 use crate::clock::{PauseDetector, draw_unique_value, read_wall_clock_ns};
 use crate::network::Network;
 
@@ -18,15 +19,23 @@ pub(super) struct RestoreGuard {
     /// When the daemon was last active, or started a session.
     session_confirmed_at: Time,
     previous_state: State,
+    vm_clock: Option<VmClock>,
 }
 
 impl RestoreGuard {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, vm_clock: Option<VmClock>) -> Self {
         Self {
             pause_detector: PauseDetector::new(now, read_wall_clock_ns()),
             session_confirmed_at: now,
             previous_state: State::Searching,
+            vm_clock,
         }
+    }
+
+    /// Whether the hypervisor has reported a restore. The process must then handle no further input, and exit.
+    #[inline]
+    pub fn is_restored(&self) -> bool {
+        self.vm_clock.as_ref().is_some_and(VmClock::is_restored)
     }
 
     /// Runs again after the requests have been read, so that it also covers a pause since `now` was read.
