@@ -31,11 +31,22 @@ const MAX_QUEUED_BYTES = 64 << 20;
 // Covers one socket buffer, behind which a credit can be.
 const MAX_POLL_READ_COUNT = 10;
 
+export interface Failure {
+  readonly error: unknown;
+  /** Whether `error` is a timeout or a signal's reason, which can be the error of any connection. */
+  readonly isCancellation?: true;
+}
+
+/** Returns whether the end of its connection has failed a request. */
+export function isEndingFailure(failure: Failure | undefined): boolean {
+  return !failure?.isCancellation && isEndingError(failure?.error);
+}
+
 export interface RequestHooks<Result> {
   /** Called when the request is the first. If it returns true, the request succeeds without being written. */
   isRedundant?(): boolean;
   /** Called in request order, with the failure if there is one. Returns or throws the call's result. */
-  complete(failure?: { error: unknown }): Result;
+  complete(failure?: Failure): Result;
 }
 
 export const DEFAULT_HOOKS: RequestHooks<void> = {
@@ -62,7 +73,7 @@ interface Request {
   readonly reportedDenialCount: number;
   /** A timeout or a cancellation has no effect while the frame is partly written, so the request keeps it. */
   isExpired?: boolean;
-  cancellation?: { error: unknown };
+  cancellation?: Failure;
 }
 
 function isSend({ frame }: Request): boolean {
@@ -101,7 +112,7 @@ export class Channel {
   #refusedCount = 0;
   #isClosing = false;
   /** The first failure of a send that was queued when `close` began. */
-  #closeFailure: { error: unknown } | undefined;
+  #closeFailure: Failure | undefined;
 
   /** `listener` knows the waiting receives. */
   constructor(
@@ -455,13 +466,13 @@ export class Channel {
 
   /** A partly written frame cannot be withdrawn, so only the silence timeout bounds the wait for it. */
   #withdrawRequest(request: Request, error: unknown): void {
-    request.cancellation = { error };
+    request.cancellation = { error, isCancellation: true };
     if (request.call.isSettled || request === this.#partialRequest) return;
     this.#settleRequest(request, request.cancellation);
     this.advanceRequests();
   }
 
-  #settleRequest(request: Request, failure?: { error: unknown }): void {
+  #settleRequest(request: Request, failure?: Failure): void {
     if (!this.#confirmations.delete(request)) this.#requests.remove(request);
     this.#queuedBytes -= getQueuedBytes(request);
     this.#expiredRequests.delete(request);
@@ -473,7 +484,7 @@ export class Channel {
     try {
       request.call.resolve(request.hooks.complete(failure));
     } catch (error) {
-      if (isEndingError(failure?.error)) this.markEndReported();
+      if (isEndingFailure(failure)) this.markEndReported();
       if (error instanceof SendDeniedError || error instanceof OutcomeUnknownError) recordSendFailure(error);
       request.call.reject(error);
     }

@@ -5,13 +5,12 @@
  * States: waiting for `retryTime`, connecting, connected (a member), and closed.
  */
 
-import { Channel, type RequestHooks } from "./channel.js";
+import { Channel, type Failure, isEndingFailure, type RequestHooks } from "./channel.js";
 import { type Closable, recordSendFailure } from "./closer.js";
 import { Elections } from "./elections.js";
 import {
   ClosedError,
   DisconnectedError,
-  isEndingError,
   LeaseDeniedError,
   NotConnectedError,
   OutcomeUnknownError,
@@ -103,7 +102,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
       complete: (failure) => {
         if (failure === undefined) return this.#sends.recordSend(frame, this.#channel.session);
         onFailure(failure.error);
-        throw this.#convertError(failure.error);
+        throw this.#convertFailure(failure);
       },
     });
   }
@@ -114,7 +113,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     const earlierUnknownSends = resumption?.unknownSends;
     return this.#channel.submitRequest(undefined, options, {
       complete: (failure) => {
-        if (failure !== undefined) throw this.#convertError(failure.error);
+        if (failure !== undefined) throw this.#convertFailure(failure);
         // Another call has reported them while the flush waited.
         if (resumption !== undefined && resumption.unknownSends !== earlierUnknownSends) {
           throw new OutcomeUnknownError(resumption.unknownSends);
@@ -131,7 +130,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
       isRedundant: () => this.#resumption !== undefined || (type === "join" && this.#memberships.isJoined(target)),
       complete: (failure) => {
         if (failure !== undefined) {
-          if (this.#isClosed || !isEndingError(failure.error)) throw failure.error;
+          if (this.#isClosed || !isEndingFailure(failure)) throw failure.error;
           this.#channel.hasUnsentChange = true;
         }
         if (type === "join") this.#resumption?.reserveJoins("now", [target], this.#member !== undefined);
@@ -189,7 +188,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#isClosed = true;
     this.#resumption?.beginClose();
     this.#channel.beginClose();
-    if (isEndReported) return undefined;
+    if (isEndReported && this.#resumption === undefined) return undefined;
     this.#events.throwUnreportedLoss();
     return this.#channel;
   }
@@ -216,8 +215,9 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     throw new NotConnectedError();
   }
 
-  #convertError(error: unknown): unknown {
-    return isEndingError(error) && !this.#isClosed ? new NotConnectedError({ cause: error }) : error;
+  #convertFailure(failure: Failure): unknown {
+    const { error } = failure;
+    return isEndingFailure(failure) && !this.#isClosed ? new NotConnectedError({ cause: error }) : error;
   }
 
   /** Returns the cursor after the queued events. */
