@@ -100,7 +100,8 @@ func (r *resumption) handleEnd(c *channel, m *memberships, receivesOwnMessages b
 	r.dueRequest, r.openingFrames, r.changes = request{}, nil, nil
 	if !r.hasTargets(m) {
 		r.start = StartNow()
-	} else if r.isSubscribed && c.continuation.kind == startAfter {
+	} else if c.hasProgress && c.continuation.kind == startAfter {
+		// A cursor before the first Progress, such as a direct message's, precedes the subscription.
 		r.start = c.continuation
 	}
 	if !receivesOwnMessages && c.lastSendBytes > 0 {

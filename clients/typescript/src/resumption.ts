@@ -130,8 +130,9 @@ export class Resumption implements PendingFrames {
   handleEnd(session: Session, connectionId: bigint): void {
     this.#openingFrames = [];
     this.#changes = new Queue();
+    // A cursor before the first progress, such as a direct message's, precedes the subscription.
     if (!this.#hasTargets()) this.start = "now";
-    else if (this.#isSubscribed) this.start = session.lastCursor ?? this.start;
+    else if (session.hasProgress) this.start = session.lastCursor ?? this.start;
     if (this.sends.predecessorFrame === undefined) this.#predecessorDenialCount = session.ownDenialCount;
     if (!this.receivesOwnMessages && this.#formerIds.push(connectionId) > MAX_FORMER_ID_COUNT) this.#formerIds.shift();
   }

@@ -89,7 +89,8 @@ class Resumption:
         self._first_held_id = None
         if not self.has_targets(memberships):
             self.start = None
-        elif self._is_subscribed:
+        elif session.has_progress:
+            # A cursor before the first `Progress`, such as a direct message's, precedes the subscription.
             self.start = session.get_last_cursor() or self.start
         if not receives_own_messages and session.member is not None:
             self._former_ids.append(session.member.connection_id)

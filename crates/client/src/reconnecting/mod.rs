@@ -298,6 +298,9 @@ impl ReconnectingConnection {
                 return true;
             }
         } else {
+            if let (Event::Progress { .. }, Some(resumption)) = (event, &mut self.resumption) {
+                resumption.handle_progress();
+            }
             if let Some((target, is_refused)) = self.memberships.handle_event(event, own_id) {
                 if let (Target::Group(group), true) = (&target, is_refused) {
                     self.elections.remove_election(group);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{ReconnectingConnection, ReconnectingEvent};
+use super::{ReconnectingConnection, ReconnectingEvent, Resumption};
 use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result};
 
 /// What an event and each of its names take besides their bytes.
@@ -109,8 +109,7 @@ impl ReconnectingConnection {
     }
 
     pub(super) fn is_awaiting_cursor(&self) -> bool {
-        let pair = self.resumption.as_ref().zip(self.connection.as_ref());
-        pair.is_some_and(|(resumption, connection)| resumption.is_awaiting_cursor(connection))
+        self.connection.is_some() && self.resumption.as_ref().is_some_and(Resumption::is_awaiting_cursor)
     }
 
     fn get_reported_denial_count(&self) -> u64 {

@@ -31,6 +31,8 @@ pub struct Resumption {
     pub start: Start,
     /// Whether the current connection has subscribed, so that it gets a cursor even while its groups are idle.
     is_subscribed: bool,
+    /// Whether it has had a `Progress`. An earlier cursor, such as a direct message's, precedes the subscription.
+    has_progress: bool,
     /// Whether the current connection has asked for the awaited outcome. The subscription can fill its socket.
     has_requested_outcome: bool,
     /// The leaves without a view, each with its `send_id` and its own id. The messages up to that view are still due.
@@ -50,6 +52,7 @@ impl Resumption {
         Self {
             start: Start::Now,
             is_subscribed: false,
+            has_progress: false,
             has_requested_outcome: false,
             unanswered_leaves: HashMap::new(),
             last_leave_id,
@@ -97,6 +100,7 @@ impl Resumption {
         }));
         self.changes.make_contiguous().sort_by_key(|change| change.send_id);
         (self.is_subscribed, self.has_requested_outcome) = (!targets.is_empty(), false);
+        self.has_progress = false;
         if self.is_subscribed {
             connection.resubscribe_targets(self.start, &targets, &leave_ids)?;
         } else {
@@ -114,7 +118,7 @@ impl Resumption {
         self.changes.clear();
         if !self.has_targets(memberships) {
             self.start = Start::Now;
-        } else if let Some(cursor) = connection.get_last_cursor().filter(|_| self.is_subscribed) {
+        } else if let Some(cursor) = connection.get_last_cursor().filter(|_| self.has_progress) {
             self.start = Start::After(cursor);
         }
         if !receives_own_messages && connection.has_sent_message() {
@@ -123,15 +127,19 @@ impl Resumption {
         }
     }
 
+    pub fn handle_progress(&mut self) {
+        self.has_progress = true;
+    }
+
     /// The daemon omits only the messages of the current connection.
     pub fn is_ignored_message(&self, message: &Message) -> bool {
         message.is_replayed && self.former_ids.contains(&message.sender.connection_id)
     }
 
-    /// Whether `connection` has subscribed, but its successor would have no point to continue from. A send must wait
+    /// Whether the connection has subscribed, but its successor would have no point to continue from. A send must wait
     /// meanwhile, or the client could miss that message and the replies to it.
-    pub fn is_awaiting_cursor(&self, connection: &Connection) -> bool {
-        self.is_subscribed && self.start == Start::Now && connection.get_last_cursor().is_none()
+    pub fn is_awaiting_cursor(&self) -> bool {
+        self.is_subscribed && self.start == Start::Now && !self.has_progress
     }
 
     pub fn is_change_queue_full(&self) -> bool {
@@ -188,7 +196,7 @@ impl Resumption {
                 }
                 Some(Change { target, leave_id: Some(leave_id), .. }) => connection.leave_target(target, *leave_id)?,
                 Some(change) => connection.change_target(&change.target, change.is_join)?,
-                None if self.is_awaiting_cursor(connection) => return Err(Error::Refused(Refusal::Reconnecting)),
+                None if self.is_awaiting_cursor() => return Err(Error::Refused(Refusal::Reconnecting)),
                 None if sends.resend_message(connection)?.is_some() => continue,
                 None => return Ok(()),
             }

@@ -157,7 +157,8 @@ final class Resumption implements PendingFrames {
     changes.clear();
     if (!hasTargets()) {
       start = Start.NOW;
-    } else if (isSubscribed && session.lastCursor != null) {
+    } else if (session.hasProgress && session.lastCursor != null) {
+      // An earlier cursor, such as a direct message's, precedes the subscription.
       start = Start.after(session.lastCursor);
     }
     if (sends.predecessorFrame == null) {
