@@ -11,6 +11,9 @@ import (
 // hangupCheckInterval is between two checks of Receive for the end of the connection behind its events.
 const hangupCheckInterval = 500 * time.Millisecond
 
+// handshakeWaitTimeout is how long an overdue check delays a backlog for the next connection's handshake.
+const handshakeWaitTimeout = 100 * time.Millisecond
+
 var (
 	errReconnecting   = &RefusedError{RefusalReconnecting}
 	errAwaitingCursor = &RefusedError{RefusalReconnecting}
@@ -57,20 +60,45 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 	return c.pollEvent()
 }
 
-// reconnectBehindEvents advances a reconnection that the unreceived events have delayed since the last check, or else
-// the cursor could expire.
+// reconnectBehindEvents advances a reconnection or a replay that the unreceived events have delayed since the last
+// check, or else the cursor could expire.
 func (c *ReconnectingConnection) reconnectBehindEvents() error {
 	r, channel := c.resumer, c.channel.Load()
-	wasDisconnected := r.wasDisconnected
+	wasDisconnected, isOverdue := r.wasDisconnected, time.Since(r.hangupCheckedAt) >= 2*hangupCheckInterval
 	r.hangupCheckedAt = time.Now()
 	r.wasDisconnected = channel == nil && len(r.readAhead.entries) > 0 || channel != nil && channel.detectHangup()
-	if r.wasDisconnected {
-		c.elections.endTerms()
+	if !r.wasDisconnected {
+		// The daemon evicts a reader that does not read its replay. Half of the queue remains for the connection's end.
+		return c.readAheadWhile(func() bool {
+			hasSpace := 2*r.readAhead.eventBytes < r.readAhead.maxEventBytes
+			return r.isReplaying && len(r.readAhead.entries) > 0 && hasSpace && !c.isDisconnected()
+		})
 	}
-	if !wasDisconnected || !r.wasDisconnected {
+	c.elections.endTerms()
+	if !wasDisconnected && !isOverdue {
 		return nil
 	}
-	for ; channel == nil || !channel.acceptsRequests(); channel = c.channel.Load() {
+	if err := c.readAheadWhile(c.isDisconnected); err != nil || !isOverdue || c.channel.Load() != nil {
+		return err
+	}
+	// The next Receive can be as late, so this one makes a whole attempt.
+	if c.connector.result == nil {
+		c.connector.startAttempt()
+	}
+	if r.readAhead.hasBacklog() {
+		c.connector.waitForAttempt(handshakeWaitTimeout)
+	}
+	return c.readAheadWhile(c.isDisconnected)
+}
+
+func (c *ReconnectingConnection) isDisconnected() bool {
+	channel := c.channel.Load()
+	return channel == nil || !channel.acceptsRequests()
+}
+
+// readAheadWhile also ends once the next event needs a wait, or the queue is full.
+func (c *ReconnectingConnection) readAheadWhile(isNeeded func() bool) error {
+	for isNeeded() {
 		if err := c.readEventAhead(); err == errReconnecting || err == ErrReceiveBufferFull {
 			break
 		} else if err != nil {
@@ -249,7 +277,9 @@ func (c *ReconnectingConnection) prepareRequest() (*channel, error) {
 // readEventAhead moves one result of pollEvent out of the stream.
 func (c *ReconnectingConnection) readEventAhead() error {
 	r := c.resumer
-	c.elections.endTerms()
+	if c.isDisconnected() {
+		c.elections.endTerms()
+	}
 	if r.readAhead.isFull() {
 		return ErrReceiveBufferFull
 	}

@@ -1,6 +1,7 @@
 """The operations of a reconnecting connection with `resume`, whose requests also connect."""
 
 import math
+import select
 from collections import deque
 from collections.abc import Callable, Generator
 from contextlib import suppress
@@ -40,6 +41,8 @@ from ._resumption import Resumption
 _OVERHEAD_BYTES: Final = 64
 # Between two checks of a receive for the end of the connection behind its events.
 _HANGUP_CHECK_INTERVAL: Final = 0.5
+# How long an overdue check delays a backlog for the next connection's handshake.
+_HANDSHAKE_WAIT_TIMEOUT_MS: Final = 100
 
 
 class _Entry(NamedTuple):
@@ -240,21 +243,57 @@ class Resumer(Reconnector):
         return super()._poll_event()
 
     def _reconnect_behind_events(self) -> None:
-        """Advances a reconnection that unreceived events have delayed since the last check. The cursor can expire."""
+        """Advances a reconnection or a replay that unreceived events have delayed. The cursor can expire."""
+        is_overdue = monotonic() >= self._hangup_check_time + _HANGUP_CHECK_INTERVAL
         self._hangup_check_time, channel = monotonic() + _HANGUP_CHECK_INTERVAL, self.channel
         is_disconnected = (
             bool(self._read_ahead) if self._member is None else channel._is_write_closed or channel._has_hangup()
         )
         if is_disconnected:
             self._elections.end_terms()
+        else:
+            self._read_replay_ahead()
         was_disconnected, self._was_disconnected = self._was_disconnected, is_disconnected
-        if not (was_disconnected and is_disconnected):
+        if not ((was_disconnected or is_overdue) and is_disconnected):
             return
         if self._member is not None:
             channel._is_write_closed, channel._unwritten = True, memoryview(b"")
         with suppress(ReceiveBufferFullError):
-            while (self._member is None or self.channel._is_write_closed) and self._read_event_ahead(False) is None:
-                pass
+            self._advance_reconnection()
+            if is_overdue and self._member is None:
+                self._complete_attempt()
+
+    def _is_disconnected(self) -> bool:
+        return self._member is None or self.channel._is_write_closed
+
+    def _advance_reconnection(self) -> Wait | None:
+        """Returns `None` once there is a connection."""
+        wait = None
+        while wait is None and self._is_disconnected():
+            wait = self._read_event_ahead(False)
+        return wait
+
+    def _complete_attempt(self) -> None:
+        """After an overdue check, the next receive can be as late, so this one makes a whole attempt."""
+        self._retry_time = 0.0
+        wait = self._advance_reconnection()
+        has_backlog = self._read_ahead and type(self._read_ahead[0].event) not in (ConnectionLost, ConnectFailed)
+        if wait is not None and wait.needs_read and has_backlog:
+            poller = select.poll()
+            poller.register(wait.socket, select.POLLIN)
+            poller.poll(_HANDSHAKE_WAIT_TIMEOUT_MS)
+            self._advance_reconnection()
+
+    def _read_replay_ahead(self) -> None:
+        """Replaces the received entries, because the daemon evicts a reader that does not read its replay.
+
+        Half of the queue remains for the end of this connection.
+        """
+        entries = self._read_ahead
+        while self._resumption.is_replaying and entries and not self._is_disconnected():
+            has_space = 2 * (entries[-1].end_bytes - entries[0].end_bytes) < self._max_read_ahead_bytes
+            if not has_space or self._read_event_ahead(False) is not None:
+                return
 
     def _restore_entry(self, entry: _Entry, error: BaseException) -> None:
         if not self._read_ahead or self._read_ahead[0] is not entry:
@@ -331,7 +370,8 @@ class Resumer(Reconnector):
 
     def _read_event_ahead(self, is_closing: bool) -> Wait | None:
         """A program that never receives keeps only a few events, however often it reconnects."""
-        self._elections.end_terms()
+        if self._is_disconnected():
+            self._elections.end_terms()
         entries, call = self._read_ahead, self._calls.current
         if entries and entries[-1].end_bytes - entries[0].end_bytes > self._max_read_ahead_bytes and not is_closing:
             raise ReceiveBufferFullError(f"{len(entries)} unreceived events precede the next connection; receive them")

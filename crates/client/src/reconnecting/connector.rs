@@ -75,6 +75,16 @@ impl Connector {
         Some(result)
     }
 
+    /// Starts an attempt before the end of the retry delay, unless one is running. Only call it without a connection.
+    pub fn skip_retry_delay(&mut self) {
+        if self.attempt.is_none() {
+            set_timer(&self.timer, None);
+            if self.start_attempt().is_err() {
+                self.schedule_attempt();
+            }
+        }
+    }
+
     pub fn discard_connection(&mut self, mut connection: Connection) {
         connection.signal_waiters();
         // A child of `fork` can have a copy of the descriptor, so closing it does not deregister it.

@@ -298,8 +298,8 @@ impl ReconnectingConnection {
                 return true;
             }
         } else {
-            if let (Event::Progress { .. }, Some(resumption)) = (event, &mut self.resumption) {
-                resumption.handle_progress();
+            if let (Event::Progress { is_replaying, .. }, Some(resumption)) = (event, &mut self.resumption) {
+                resumption.handle_progress(*is_replaying);
             }
             if let Some((target, is_refused)) = self.memberships.handle_event(event, own_id) {
                 if let (Target::Group(group), true) = (&target, is_refused) {

@@ -13,6 +13,8 @@ use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result};
 const OVERHEAD_BYTES: usize = 64;
 /// Between two checks of a receive for the end of the connection behind its events.
 const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an overdue check delays a backlog for the next connection's handshake.
+const HANDSHAKE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub struct Entry {
@@ -116,30 +118,88 @@ impl ReconnectingConnection {
         self.connection.as_ref().map_or(0, Connection::get_reported_denial_count)
     }
 
-    /// Advances a reconnection that the unreceived events have delayed since the last check, or else the cursor could
-    /// expire. Returns an event that cannot wait behind those.
+    /// Advances a reconnection or a replay that the unreceived events have delayed since the last check, or else the
+    /// cursor could expire. Returns an event that cannot wait behind those.
     pub(super) fn reconnect_behind_events(&mut self) -> Result<Option<ReconnectingEvent>> {
         let now: Duration = clock_gettime(ClockId::MonotonicCoarse).try_into().expect("the time is positive");
         if now < self.read_ahead.hangup_check_at {
             return Ok(None);
         }
+        let is_overdue = now >= self.read_ahead.hangup_check_at + HANGUP_CHECK_INTERVAL;
         self.read_ahead.hangup_check_at = now + HANGUP_CHECK_INTERVAL;
         let is_disconnected =
             self.connection.as_ref().map_or(!self.read_ahead.entries.is_empty(), Connection::has_hangup);
         if is_disconnected {
             self.elections.end_terms();
         }
-        if !(std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected) && is_disconnected) {
-            return Ok(None);
-        }
-        self.read_ahead.is_connection_closing = true;
-        match self.restore_connection() {
+        let was_disconnected = std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected);
+        let result = match is_disconnected {
+            false => self.read_replay_ahead(),
+            true if was_disconnected || is_overdue => self.advance_reconnection(is_overdue),
+            true => Ok(()),
+        };
+        match result {
             Ok(()) | Err(Error::Refused(_) | Error::ReceiveBufferFull) => Ok(None),
             Err(Error::OutcomeUnknown { unknown_sends }) => {
                 Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends }))
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// After an overdue check, the next receive can be as late, so this one makes a whole attempt.
+    fn advance_reconnection(&mut self, is_overdue: bool) -> Result<()> {
+        self.read_ahead.is_connection_closing = true;
+        let result = self.restore_connection();
+        if !is_overdue || self.connection.is_some() || !matches!(result, Err(Error::Refused(_))) {
+            return result;
+        }
+        self.connector.skip_retry_delay();
+        if self.read_ahead.get_first_entry().is_some_and(|entry| matches!(entry.event, ReconnectingEvent::Received(_)))
+        {
+            self.wait_for_descriptor(Some(HANDSHAKE_WAIT_TIMEOUT))?;
+        }
+        self.restore_connection()
+    }
+
+    /// Replaces the events that the application has received from the queue, because the daemon evicts a reader that
+    /// does not read its replay. Half of the queue remains for the end of this connection.
+    fn read_replay_ahead(&mut self) -> Result<()> {
+        while !self.read_ahead.entries.is_empty()
+            && self.read_ahead.max_event_bytes.is_some_and(|max_bytes| 2 * self.read_ahead.event_bytes < max_bytes)
+            && self.resumption.as_ref().is_some_and(|resumption| resumption.is_replaying)
+            && self.connection.as_ref().is_some_and(Connection::is_open)
+        {
+            if !self.read_event_ahead()? {
+                // That read has consumed the descriptor's signal, although the queue has events.
+                self.connection.iter().for_each(Connection::signal_waiters);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves one result of `poll_event` out of the stream, and returns whether there was one.
+    fn read_event_ahead(&mut self) -> Result<bool> {
+        let (cursor, generation) = (self.get_stream_cursor(), self.generation);
+        let denial_count = self.get_reported_denial_count();
+        match self.poll_event() {
+            Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
+                return Err(Error::OutcomeUnknown { unknown_sends });
+            }
+            Ok(Some(_)) if self.read_ahead.is_discarding => {}
+            Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
+            Ok(None) => return Ok(false),
+            // A flush can have reported it already.
+            Err(Error::SendDenied { .. }) => {
+                self.read_ahead.denial_count += self.get_reported_denial_count() - denial_count
+            }
+            Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
+            // The next claim with that lease is denied too.
+            Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(true)
     }
 
     /// Reads events until a request is possible. After a refusal, the descriptor signals when to retry.
@@ -154,23 +214,8 @@ impl ReconnectingConnection {
             if max_event_bytes.is_some_and(|max_bytes| event_bytes > max_bytes) && !is_discarding {
                 return Err(Error::ReceiveBufferFull);
             }
-            let (cursor, generation) = (self.get_stream_cursor(), self.generation);
-            let denial_count = self.get_reported_denial_count();
-            match self.poll_event() {
-                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
-                    return Err(Error::OutcomeUnknown { unknown_sends });
-                }
-                Ok(Some(_)) if self.read_ahead.is_discarding => {}
-                Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
-                Ok(None) => break,
-                // A flush can have reported it already.
-                Err(Error::SendDenied { .. }) => {
-                    self.read_ahead.denial_count += self.get_reported_denial_count() - denial_count
-                }
-                Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
-                // The next claim with that lease is denied too.
-                Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
-                Err(error) => return Err(error),
+            if !self.read_event_ahead()? {
+                break;
             }
             has_read = true;
         }

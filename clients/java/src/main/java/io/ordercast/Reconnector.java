@@ -19,6 +19,8 @@ final class Reconnector {
   private static final double MAX_RETRY_DELAY_MS = 500;
   // Between two checks of a receive for the end of the connection behind its events.
   private static final double HANGUP_CHECK_INTERVAL_MS = 500;
+  // How long an overdue check delays a backlog for the next connection's handshake.
+  private static final double HANDSHAKE_WAIT_TIMEOUT_MS = 100;
 
   private final ConnectOptions options;
   private final byte[] hello;
@@ -222,16 +224,19 @@ final class Reconnector {
   }
 
   /**
-   * Advances a reconnection that the unreceived events have delayed since the last check, or else
-   * the cursor could expire.
+   * Advances a reconnection or a replay that the unreceived events have delayed since the last
+   * check, or else the cursor could expire.
    */
-  private void reconnectBehindEvents() throws OrdercastException {
+  private void reconnectBehindEvents() throws OrdercastException, InterruptedException {
+    boolean isOverdue = Clock.readTime() >= hangupCheckTime + HANGUP_CHECK_INTERVAL_MS;
     hangupCheckTime = Clock.readTime() + HANGUP_CHECK_INTERVAL_MS;
     boolean isDisconnected = member == null ? !events.isEmpty() : channel.hasHangup();
     if (isDisconnected) {
       elections.endTerms();
+    } else {
+      readReplayAhead();
     }
-    boolean isDue = wasDisconnected && isDisconnected;
+    boolean isDue = (wasDisconnected || isOverdue) && isDisconnected;
     wasDisconnected = isDisconnected;
     try {
       while (isDue) {
@@ -241,12 +246,45 @@ final class Reconnector {
     } catch (ReceiveBufferFullException expected) {
       // A later check continues, after the application has received some of those events.
     }
+    if (isDisconnected && isOverdue) {
+      completeAttempt();
+    }
+  }
+
+  /** After an overdue check, the next receive can be as late, so this one makes a whole attempt. */
+  private void completeAttempt() throws OrdercastException, InterruptedException {
+    double deadline = Clock.readTime() + HANDSHAKE_WAIT_TIMEOUT_MS;
+    retryTime = Clock.readTime();
+    while (member == null && !advanceAttempt() && isConnecting) {
+      if (!events.hasBacklog() || Clock.readTime() >= deadline) {
+        return;
+      }
+      channel.awaitChange(deadline);
+      requireOpen();
+    }
+  }
+
+  /**
+   * Replaces the events that the application has received from the queue, because the daemon evicts
+   * a reader that does not read its replay. Half of the queue remains for the connection's end.
+   */
+  private void readReplayAhead() throws ReceiveBufferFullException {
+    while (resumption.isReplaying
+        && member != null
+        && !events.isEmpty()
+        && !events.exceedsLimit(channel.session.getMaxReadAheadBytes() / 2)) {
+      if (channel.isWriteClosed() || !readEventAhead()) {
+        return;
+      }
+    }
   }
 
   /** Returns whether the state has changed. */
   private boolean readEventAhead() throws ReceiveBufferFullException {
     Session session = channel.session;
-    elections.endTerms();
+    if (channel.isWriteClosed()) {
+      elections.endTerms();
+    }
     if (!isClosed && events.exceedsLimit(session.getMaxReadAheadBytes())) {
       throw new ReceiveBufferFullException("the events before the next connection");
     }
@@ -273,7 +311,7 @@ final class Reconnector {
   }
 
   /** Returns null if the next event needs a wait. */
-  private ReconnectingEvent takeEvent() throws OrdercastException {
+  private ReconnectingEvent takeEvent() throws OrdercastException, InterruptedException {
     requireOpen();
     if (resumption != null && Clock.readTime() >= hangupCheckTime) {
       reconnectBehindEvents();
@@ -346,6 +384,9 @@ final class Reconnector {
     if (event instanceof Event.Message message) {
       return resumption != null && resumption.isIgnored(message)
           || elections.handleMessage(message, ownId);
+    }
+    if (resumption != null && event instanceof Event.Progress progress) {
+      resumption.isReplaying = progress.isReplaying();
     }
     Memberships.Removal removal = memberships.handleEvent(event, ownId);
     if (removal != null && removal.isRefused()) {
