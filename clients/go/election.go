@@ -11,6 +11,8 @@ const (
 	minLease         = 50 * time.Millisecond
 	maxLease         = time.Hour
 	renewalsPerLease = 6
+	// maxClaimBackoff limits the backoff after consecutive expired claims, unless the lease is longer.
+	maxClaimBackoff = 2 * time.Second
 	// A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 	reservedTokenCount = 64
 	// removedCandidateID is the sender of the lease message with which the daemons delay a claim.
@@ -56,6 +58,8 @@ type election struct {
 	reservedEndToken uint64
 	// hasLateClaim is whether the last uncontested claim arrived less than one renewal interval before its expiry.
 	hasLateClaim bool
+	// claimBackoff is the wait after the next expired claim, if it exceeds the lease.
+	claimBackoff time.Duration
 	memberIDs    map[uint64]bool
 	// nextSendAt is never outside the candidate's own join and leave views.
 	nextSendAt time.Duration
@@ -127,6 +131,7 @@ func (e *election) withdrawCandidacy(now time.Duration) {
 	e.pending = nil
 	e.isClaimContested = false
 	e.hasLateClaim = false
+	e.claimBackoff = 0
 }
 
 // deferClaim returns whether a claim is due, but must wait for the unread events, which can invalidate it. A candidate
@@ -277,10 +282,22 @@ func (e *election) handleOwnMessage(token uint64, now time.Duration) {
 	if pending.isValid && isClaim {
 		e.hasLateClaim = now+e.lease/renewalsPerLease >= expiresAt
 	}
-	if !pending.isValid || now >= expiresAt {
+	if !pending.isValid {
 		e.delayClaim(now)
 		return
 	}
+	if now >= expiresAt {
+		// With a lease below the latency, this candidate's agreed claims would overtake every rival's safe claim.
+		if e.claimBackoff < e.lease {
+			e.claimBackoff = e.lease
+		}
+		e.rescheduleSend(now + e.claimBackoff)
+		if e.claimBackoff *= 2; e.claimBackoff > maxClaimBackoff {
+			e.claimBackoff = maxClaimBackoff
+		}
+		return
+	}
+	e.claimBackoff = 0
 	e.term = &term{token, expiresAt}
 	if isClaim {
 		e.emitEvent(&Elected{e.name, token})

@@ -19,6 +19,8 @@ const RESERVED_TOKEN_COUNT = 64n;
 // The sender of the lease message with which the daemons delay a claim.
 const REMOVED_CANDIDATE_ID = 0n;
 const RENEWALS_PER_LEASE = 6;
+// The limit of the backoff after consecutive expired claims, unless the lease is longer.
+const MAX_CLAIM_BACKOFF_MS = 2000;
 // The last tenth allows for clock drift, and lets the application stop before a successor starts.
 const TERM_FRACTION = 0.9;
 
@@ -29,6 +31,8 @@ export class Election {
   #reservedEndToken = 0n;
   /** Whether the connection's last uncontested claim arrived less than one renewal interval before its expiry. */
   #hasLateClaim = false;
+  /** The wait after the next expired claim, if it exceeds the lease. */
+  #claimBackoffMs = 0;
   #memberIds = new Set<bigint>();
   #nextSendTime = Infinity;
   /** By connection id, the time until which another candidate can be the leader. */
@@ -67,6 +71,7 @@ export class Election {
     this.#pendingSendTime = undefined;
     this.#isClaimContested = false;
     this.#hasLateClaim = false;
+    this.#claimBackoffMs = 0;
   }
 
   /** Returns whether a claim is due but must wait, for up to a sixth of a lease, for events that can invalidate it. */
@@ -177,10 +182,18 @@ export class Election {
     const isClaim = this.#token === undefined;
     this.#pendingSendTime = undefined;
     if (isClaim && expiryTime > -Infinity) this.#hasLateClaim = now + this.leaseMs / RENEWALS_PER_LEASE >= expiryTime;
-    if (now >= expiryTime) {
+    if (expiryTime === -Infinity) {
       this.#delayClaim(now);
       return;
     }
+    if (now >= expiryTime) {
+      // With a lease below the latency, this candidate's agreed claims would overtake every rival's safe claim.
+      const delayMs = Math.max(this.#claimBackoffMs, this.leaseMs);
+      this.#nextSendTime = now + delayMs;
+      this.#claimBackoffMs = Math.min(2 * delayMs, MAX_CLAIM_BACKOFF_MS);
+      return;
+    }
+    this.#claimBackoffMs = 0;
     this.#token = token;
     this.#expiryTime = expiryTime;
     if (isClaim) this.reportChange({ type: "elected", election: this.name, token });

@@ -25,6 +25,8 @@ _RESERVED_TOKEN_COUNT: Final = 64
 # The sender of the lease message with which the daemons delay a claim.
 _REMOVED_CANDIDATE_ID: Final = 0
 _RENEWALS_PER_LEASE: Final = 6
+# The limit of the backoff after consecutive expired claims, unless the lease is longer.
+_MAX_CLAIM_BACKOFF: Final = 2
 # The last tenth allows for clock drift, and lets the application stop before a successor starts.
 _TERM_FRACTION: Final = 0.9
 
@@ -39,6 +41,8 @@ class Election:
         self._reserved_end_token = 0
         # Whether the connection's last uncontested claim arrived less than one renewal interval before its expiry.
         self._has_late_claim = False
+        # The wait after the next expired claim, if it exceeds the lease.
+        self._claim_backoff = 0.0
         self._member_ids: set[int] = set()
         # Infinite outside the candidate's own join and leave views.
         self._next_send_time = math.inf
@@ -68,7 +72,7 @@ class Election:
         """Ends the candidacy on the current connection."""
         self._end_term(now)
         self._next_send_time, self._pending_send_time, self._is_claim_contested = math.inf, None, False
-        self._has_late_claim = False
+        self._has_late_claim, self._claim_backoff = False, 0.0
 
     def get_service(self, now: float) -> Service:
         """Returns the service of the next lease message. A claim is safe, so that the daemons remember its token."""
@@ -165,9 +169,15 @@ class Election:
             expiry_time, self._pending_send_time = self._pending_send_time + self._lease * _TERM_FRACTION, None
             if expiry_time > -math.inf and self._token is None:
                 self._has_late_claim = now + self._lease / _RENEWALS_PER_LEASE >= expiry_time
-            if now >= expiry_time:
+            if expiry_time == -math.inf:
                 self._delay_claim(now)
                 return
+            if now >= expiry_time:
+                # With a lease below the latency, this candidate's agreed claims would overtake every safe claim.
+                delay = max(self._claim_backoff, self._lease)
+                self._next_send_time, self._claim_backoff = now + delay, min(2 * delay, _MAX_CLAIM_BACKOFF)
+                return
+            self._claim_backoff = 0.0
             event = Elected(self._name, token) if self._token is None else None
             self._token, self._expiry_time = token, expiry_time
             if event is not None:

@@ -16,6 +16,8 @@ use ordercast_wire::lease::{LeaseMessage, REMOVED_CANDIDATE_ID, RESERVED_TOKEN_C
 use crate::{Service, View, ViewCause};
 
 const RENEWALS_PER_LEASE: u32 = 6;
+/// The limit of the backoff after consecutive expired claims, unless the lease is longer.
+const MAX_CLAIM_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Transition {
@@ -44,6 +46,8 @@ pub struct Election {
     reserved_end_token: u64,
     /// Whether the current connection's last uncontested claim arrived less than one renewal interval before its expiry.
     has_late_claim: bool,
+    /// The wait after the next expired claim, if it exceeds the lease.
+    claim_backoff: Duration,
     member_ids: HashSet<u64>,
     /// The earliest time of the next lease message. `None` outside the candidate's own join and leave views.
     next_send_at: Option<Duration>,
@@ -68,6 +72,7 @@ impl Election {
             highest_token: 0,
             reserved_end_token: 0,
             has_late_claim: false,
+            claim_backoff: Duration::ZERO,
             member_ids: HashSet::new(),
             next_send_at: None,
             rival_expiries: HashMap::new(),
@@ -97,7 +102,7 @@ impl Election {
     pub fn withdraw_candidacy(&mut self, now: Duration) -> Option<Transition> {
         let transition = self.end_term(now);
         (self.next_send_at, self.pending, self.is_claim_contested) = (None, None, false);
-        self.has_late_claim = false;
+        (self.has_late_claim, self.claim_backoff) = (false, Duration::ZERO);
         transition
     }
 
@@ -212,10 +217,17 @@ impl Election {
         if pending.is_valid && self.term.is_none() {
             self.has_late_claim = now + self.lease / RENEWALS_PER_LEASE >= expires_at;
         }
-        if !pending.is_valid || now >= expires_at {
+        if !pending.is_valid {
             self.delay_claim(now);
             return expiry;
         }
+        if now >= expires_at {
+            // With a lease below the latency, this candidate's agreed claims would overtake every rival's safe claim.
+            let delay = self.claim_backoff.max(self.lease);
+            (self.next_send_at, self.claim_backoff) = (Some(now + delay), MAX_CLAIM_BACKOFF.min(2 * delay));
+            return expiry;
+        }
+        self.claim_backoff = Duration::ZERO;
         self.term.replace(Term { token, expires_at }).is_none().then_some(Transition::Elected(token))
     }
 

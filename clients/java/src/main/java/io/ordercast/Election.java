@@ -32,6 +32,8 @@ final class Election {
   // The sender of the lease message with which the daemons delay a claim.
   private static final long REMOVED_CANDIDATE_ID = 0;
   private static final double RENEWALS_PER_LEASE = 6;
+  // The limit of the backoff after consecutive expired claims, unless the lease is longer.
+  private static final double MAX_CLAIM_BACKOFF_MS = 2000;
   // The last tenth allows for clock drift, and lets the application stop before a successor starts.
   private static final double TERM_FRACTION = 0.9;
   private static final double DISTANT_PAST = Double.NEGATIVE_INFINITY;
@@ -49,6 +51,9 @@ final class Election {
    * its expiry.
    */
   private boolean hasLateClaim;
+
+  /** The wait after the next expired claim, if it exceeds the lease. */
+  private double claimBackoffMs;
 
   private final Set<Long> memberIds = new HashSet<>();
   private double nextSendTime = Clock.NEVER;
@@ -103,6 +108,7 @@ final class Election {
     pendingSendTime = null;
     isClaimContested = false;
     hasLateClaim = false;
+    claimBackoffMs = 0;
   }
 
   /**
@@ -261,10 +267,18 @@ final class Election {
     if (isClaim && newExpiryTime > DISTANT_PAST) {
       hasLateClaim = now + leaseMs / RENEWALS_PER_LEASE >= newExpiryTime;
     }
-    if (now >= newExpiryTime) {
+    if (newExpiryTime == DISTANT_PAST) {
       delayClaim(now);
       return;
     }
+    if (now >= newExpiryTime) {
+      // With a lease below the latency, its agreed claims would overtake every rival's safe claim.
+      double delayMs = Math.max(claimBackoffMs, leaseMs);
+      nextSendTime = now + delayMs;
+      claimBackoffMs = Math.min(2 * delayMs, MAX_CLAIM_BACKOFF_MS);
+      return;
+    }
+    claimBackoffMs = 0;
     token = deliveredToken;
     expiryTime = newExpiryTime;
     if (isClaim) {
