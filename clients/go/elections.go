@@ -39,10 +39,14 @@ func newElections(notifier *notifier, emitEvent func(Event)) elections {
 	return elections{byGroup: map[string]*election{}, emitEvent: emitEvent, timer: timer, deadline: never}
 }
 
-func (e *elections) addElection(group string, lease time.Duration) {
+func (e *elections) addElection(group string, lease time.Duration) error {
 	if e.byGroup[group] == nil {
 		e.byGroup[group] = newElection(strings.TrimSuffix(group, electionSuffix), lease, e.emitEvent)
 	}
+	if currentLease := e.byGroup[group].lease; currentLease != lease.Truncate(time.Millisecond) {
+		return newArgumentError("lease is %v, but the candidacy has %v; leave the election first", lease, currentLease)
+	}
+	return nil
 }
 
 func (e *elections) removeElection(group string) {

@@ -106,7 +106,12 @@ func (c *ReconnectingConnection) JoinElection(ctx context.Context, name string, 
 		return newArgumentError("WithOwnMessages is false, but an election needs true")
 	}
 	group := name + electionSuffix
-	return c.changeMembership(ctx, Group(group), true, func() { c.elections.addElection(group, lease) })
+	var leaseError error
+	addElection := func() { leaseError = c.elections.addElection(group, lease) }
+	if err := c.changeMembership(ctx, Group(group), true, addElection); err != nil {
+		return err
+	}
+	return leaseError
 }
 
 // LeaveElection ends the candidacy and any term in the election name. A successor need not wait for the lease.
@@ -174,7 +179,6 @@ func (c *ReconnectingConnection) changeMembership(
 		switch {
 		case isJoin && c.memberships.isJoined(target):
 			// The daemon can refuse a repeated join although the connection stays a member.
-			return nil
 		case c.resumer != nil:
 			err = c.changeResuming([]Target{target}, isJoin)
 		default:

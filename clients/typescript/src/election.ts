@@ -51,7 +51,7 @@ export class Election {
 
   constructor(
     private readonly name: string,
-    private readonly leaseMs: number,
+    readonly leaseMs: number,
     private readonly reportChange: (change: TermChange) => void,
   ) {}
 

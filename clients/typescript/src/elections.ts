@@ -23,8 +23,13 @@ export class Elections {
 
   addElection(name: string, leaseMs: number): void {
     const group = name + ELECTION_SUFFIX;
-    if (this.#electionsByGroup.has(group)) return;
-    this.#electionsByGroup.set(group, new Election(name, leaseMs, this.reportChange));
+    const election = this.#electionsByGroup.get(group) ?? new Election(name, leaseMs, this.reportChange);
+    if (election.leaseMs !== leaseMs) {
+      throw new RangeError(
+        `leaseMs is ${leaseMs}, but the candidacy has ${election.leaseMs}; leave the election first`,
+      );
+    }
+    this.#electionsByGroup.set(group, election);
   }
 
   /** `group` need not be that of an election. */

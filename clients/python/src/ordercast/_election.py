@@ -61,6 +61,9 @@ class Election:
         self._token: int | None = None
         self._expiry_time = math.inf
 
+    def get_lease(self) -> float:
+        return self._lease
+
     def get_token(self, now: float) -> int | None:
         return self._token if now < self._expiry_time else None
 

@@ -28,8 +28,9 @@ class Elections:
         self.has_deferred_claim = False
         """Whether a claim waits for the end of the queued events."""
 
-    def add_election(self, name: str, lease: float) -> None:
-        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event))
+    def add_election(self, name: str, lease: float) -> float:
+        """Returns the lease of the candidacy, which an earlier call can have set."""
+        return self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event)).get_lease()
 
     def remove_election(self, group: str) -> None:
         if election := self._by_group.get(group):

@@ -211,8 +211,12 @@ class Reconnector:
             raise ValueError(f"lease is {lease}, expected {MIN_LEASE} to {MAX_LEASE}")
         if not self._receives_own_messages:
             raise ValueError("receive_own_messages is False, but an election needs True")
-        group = name + GROUP_SUFFIX
-        return self.change_membership(group, True, timeout, lambda: self._elections.add_election(name, lease))
+        leases: list[float] = []
+        yield from self.change_membership(
+            name + GROUP_SUFFIX, True, timeout, lambda: leases.append(self._elections.add_election(name, lease))
+        )
+        if leases[0] != lease:
+            raise ValueError(f"lease is {lease}, but the candidacy has {leases[0]}; leave the election first")
 
     def _get_received_cursor(self) -> Cursor | None:
         return None if self._member is None else self.channel._session.get_last_cursor()

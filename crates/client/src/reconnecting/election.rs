@@ -40,7 +40,7 @@ struct Term {
 
 #[derive(Debug)]
 pub struct Election {
-    lease: Duration,
+    pub lease: Duration,
     highest_token: u64,
     /// The daemons give every later safe claim at least this token.
     reserved_end_token: u64,

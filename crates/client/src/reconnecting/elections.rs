@@ -8,7 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::ReconnectingEvent;
 use super::election::{Election, Transition};
-use crate::{Connection, Event, Service};
+use crate::{Connection, Error, Event, Result, Service};
 
 /// A scan visits every election, so deadlines that are this close share one.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
@@ -31,8 +31,13 @@ pub struct Elections {
 }
 
 impl Elections {
-    pub fn add_election(&mut self, group: String, lease: Duration) {
-        self.by_group.entry(group).or_insert_with(|| Election::new(lease));
+    pub fn add_election(&mut self, group: String, lease: Duration) -> Result<()> {
+        match self.by_group.entry(group).or_insert_with(|| Election::new(lease)).lease {
+            current_lease if current_lease == lease => Ok(()),
+            current_lease => Err(Error::InvalidArgument(format!(
+                "lease is {lease:?}, but the candidacy has {current_lease:?}; leave the election first"
+            ))),
+        }
     }
 
     pub fn remove_election(&mut self, group: &str) {

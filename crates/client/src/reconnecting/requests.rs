@@ -174,8 +174,7 @@ while connection.get_fencing_token("dispatch").is_none() {
         }
         let group = format!("{name}{GROUP_SUFFIX}");
         self.change_membership(&group.as_str().into(), true)?;
-        self.elections.add_election(group, lease);
-        Ok(())
+        self.elections.add_election(group, lease)
     }
 
     /// Ends the candidacy and any term in the election `name`. A successor need not wait for the lease.

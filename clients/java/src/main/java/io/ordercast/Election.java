@@ -38,8 +38,8 @@ final class Election {
   private static final double TERM_FRACTION = 0.9;
   private static final double DISTANT_PAST = Double.NEGATIVE_INFINITY;
 
+  final int leaseMs;
   private final String name;
-  private final int leaseMs;
   private final Consumer<ReconnectingEvent> eventConsumer;
   private long highestToken;
 

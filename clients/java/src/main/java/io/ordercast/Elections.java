@@ -32,8 +32,11 @@ final class Elections {
     return hasDeferredClaim;
   }
 
-  void addElection(String name, int leaseMs) {
-    electionsByGroup.putIfAbsent(name + GROUP_SUFFIX, new Election(name, leaseMs, eventConsumer));
+  /** Returns the lease of the candidacy, which an earlier call can have set. */
+  int addElection(String name, int leaseMs) {
+    return electionsByGroup.computeIfAbsent(
+            name + GROUP_SUFFIX, group -> new Election(name, leaseMs, eventConsumer))
+        .leaseMs;
   }
 
   /** {@code group} need not be that of an election. */

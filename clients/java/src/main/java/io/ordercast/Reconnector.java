@@ -122,7 +122,16 @@ final class Reconnector {
   void joinElection(String name, int leaseMs, Duration timeout)
       throws OrdercastException, InterruptedException {
     var request = new ChangeRequest(new Target.Group(name + Elections.GROUP_SUFFIX), true);
-    request.onSuccess = () -> elections.addElection(name, leaseMs);
+    request.onSuccess =
+        () -> {
+          int currentLeaseMs = elections.addElection(name, leaseMs);
+          if (currentLeaseMs != leaseMs) {
+            String message =
+                "lease is %d ms, but the candidacy has %d ms; leave the election first";
+            request.argumentError =
+                new IllegalArgumentException(message.formatted(leaseMs, currentLeaseMs));
+          }
+        };
     submitChange(request, timeout);
   }
 
