@@ -71,6 +71,12 @@ pub(super) fn check_gap(
     // One holder has evicted the next message, and the others have crashed or are unreachable.
     let is_partly_evicted = stores.is_evicted(last_position.unwrap_or(0) + 1)
         && (is_lost || cluster.has_fault_since(cluster.now, |fault| !matches!(fault, Fault::Stop(_))));
+    // A fault has delayed the start of a replay from the oldest position, and a message has reached its age limit meanwhile.
+    let wait = cluster.now - requested_at;
+    let has_expired_in_wait = last_position.is_none()
+        && wait >= MIN_REACH
+        && cluster.has_fault_since(requested_at, |fault| !matches!(fault, Fault::Stop(_)))
+        && missing_positions.iter().any(|&each| stores.is_old(each) && stores.measure_age(each) < duration + wait);
     match (reason, start) {
         (HistoryGap::OtherGeneration | HistoryGap::FuturePosition, _) => return None,
         (HistoryGap::Lost, _) if is_lost => return None,
@@ -78,6 +84,7 @@ pub(super) fn check_gap(
             let is_fast = subscriber.is_fast_reader && !subscriber.was_blocked;
             return check_expiry_time(cluster, stores, &context, (cursor.position, requested_at)).filter(|_| is_fast);
         }
+        (HistoryGap::Expired, Start::Oldest) if has_expired_in_wait => return None,
         (HistoryGap::Expired, _) if is_expired || is_partly_evicted => return None,
         _ => {}
     }

@@ -68,3 +68,11 @@ fn seeds_with_expired_cursors_get_a_timely_verdict() {
         ordercast_sim::run_history_faults(seed, ordercast_sim::TraceLevel::default());
     }
 }
+
+/// Bug 4621. A crash, or 30% loss, delays a replay from the oldest position for seconds, in which its first result expires.
+#[test]
+fn seeds_with_a_delayed_oldest_position_get_no_false_gap() {
+    for seed in [476_042, 476_088, 4_843_041] {
+        ordercast_sim::run_history_faults(seed, ordercast_sim::TraceLevel::default());
+    }
+}
