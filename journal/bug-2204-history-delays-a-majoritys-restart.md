@@ -18,7 +18,7 @@ The stopping daemons can exit up to `removal_timeout` later, but the time withou
 
 **Third fix.** A `leaf_only` daemon took no copy before it was a replica, which it becomes only at the end of the quorum. That was also the cause of seed 369. From protocol version 9, it states its free bytes as a last resort, and the first pass uses those if no other daemon runs. `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts` was the expected failure.
 
-**Open.** A stopping leaf does not know whether the quorum will end, so it still has only 2.5 s.
+**Open.** A stopping leaf does not know whether the quorum will end, so it still has only 2.5 s. `restart_of_a_majority_keeps_the_history_of_its_leaves` is the expected failure. A new item at the barrier could tell it, which was not tried.
 
 **Test.** `handover_of_the_history_leaves_a_majority_time_to_restart`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A store that would overflow [moves](history-moves.md) its oldest segments to followers with space. It uses only messages of protocol version 8.
 
-**Limit.** Safe messages stay in the log's shard on every ring member, so one busy sender of those still shortens the history.
+**Limit.** Safe messages stay in the log's shard on every ring member, so one busy sender of those still shortens the history. `history_of_safe_messages_uses_the_space_of_the_followers` is the expected failure.
 
 **Tests.** `history_of_one_busy_sender_uses_the_space_of_all_followers` was the expected failure. `history::moves` has replays during the moves, a stop and a silence of their targets, and the gap once all followers are full.

@@ -275,6 +275,26 @@ fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts() {
     restart_majority(true);
 }
 
+/// The open rest of bug 2204: a stopping leaf copies its history only after its removal has ended the quorum.
+#[test]
+#[should_panic(expected = "Some(Lost)")]
+fn restart_of_a_majority_keeps_the_history_of_its_leaves() {
+    let mut parameters = build_ring_parameters(12, 3);
+    (parameters.tuning.replica_count, parameters.settings.commit_copies) = (Some(6), 2);
+    let mut cluster = FilledCluster::start_cluster(parameters, 250);
+    cluster.restart_daemons(&cluster.list_storing_hosts());
+    let (owners, leaves) = (cluster.list_storing_hosts(), cluster.simulation.cluster.list_hosts_with_role(Role::Leaf));
+    assert!(owners.iter().all(|host| leaves.contains(host)), "the owners {owners:?} must be leaves");
+    let others = (1..12).filter(|host| !owners.contains(host));
+    let majority = Vec::from_iter(owners.iter().copied().chain(others).take(7));
+    let limit = Impairment::RateLimit { kilobits_per_second: 3200, queue_bytes: 64 << 10 };
+    let rules = owners.iter().map(|&host| LinkRule::impair_outbound(&[host], Filter::Kind("History"), limit));
+    let slow_links = cluster.simulation.cluster.inject_fault(Fault::Noise(rules.collect()));
+    cluster.restart_daemons(&majority);
+    cluster.simulation.cluster.heal_fault(slow_links);
+    cluster.finish_with_complete_replay();
+}
+
 /// Bug 3003. The 9 followers have space for 36 MiB, and the 3 copies take 15 MB.
 #[test]
 fn history_of_one_busy_sender_uses_the_space_of_all_followers() {

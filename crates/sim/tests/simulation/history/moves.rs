@@ -17,6 +17,7 @@ const DOMAIN_COUNT: usize = 3;
 struct BusyCluster {
     cluster: HistoryCluster,
     sender: ConnectionIndex,
+    service: Service,
     message_count: usize,
 }
 
@@ -35,19 +36,19 @@ impl BusyCluster {
         let cursor = simulation.cluster.get_status(0).position;
         let follower = simulation.cluster.list_hosts_with_role(Role::Replica)[0];
         let sender = simulation.cluster.connect_client(follower, "sender").unwrap();
-        Self { cluster: HistoryCluster { simulation, cursor, reader_count: 0 }, sender, message_count: 0 }
+        Self {
+            cluster: HistoryCluster { simulation, cursor, reader_count: 0 },
+            sender,
+            service: Service::Agreed,
+            message_count: 0,
+        }
     }
 
     /// Sends 1 MB/s.
     fn send_messages(&mut self, count: usize) {
         for _ in 0..count {
             let group = if self.message_count.is_multiple_of(QUIET_INTERVAL) { "quiet" } else { "busy" };
-            assert!(self.cluster.simulation.cluster.send_message(
-                self.sender,
-                Service::Agreed,
-                &[group],
-                PAYLOAD_BYTES
-            ));
+            assert!(self.cluster.simulation.cluster.send_message(self.sender, self.service, &[group], PAYLOAD_BYTES));
             self.cluster.simulation.run_for(5 * MILLISECOND);
             self.message_count += 1;
         }
@@ -147,6 +148,16 @@ fn replay_reports_the_gap_once_all_followers_are_full() {
     assert_eq!(busy.cluster.run_replay(0, Some(cursor), &["quiet"]).gap, Some(HistoryGap::Expired));
     assert_eq!(busy.cluster.run_replay(0, None, &["quiet"]).gap, None);
     busy.cluster.simulation.finish_run();
+}
+
+/// The open rest of bug 3003: the log's shard does not move.
+#[test]
+#[should_panic(expected = "Some(Expired)")]
+fn history_of_safe_messages_uses_the_space_of_the_followers() {
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, 0));
+    busy.service = Service::Safe;
+    busy.send_messages(1000);
+    busy.finish_with_complete_replay();
 }
 
 #[test]
