@@ -13,8 +13,7 @@
 
 The first lists came from the tests' names, and detected 120 of 146 patches. Wider lists, one new test and the quick seeds raised that to 135 of 147. `skipped-payload` had applied at a wrong line, and no longer compiled.
 
-These 12 survive their listed tests and the quick seeds, so the step fails. None was run against all tests, and a second mechanism may make some rules redundant:
-`follower-reload`, `kept-long-lease`, `no-former-replica-search`, `no-generation-answer`, `no-load-exemption`, `no-new-seed`, `no-origin-recovery`, `no-unsent-ack-check`, `no-visit-limit`, `refused-fetch`, `reopened-link` and `unconfirmed-round-trip`.
+The other 12 survived their listed tests and the quick seeds. Each [now has a test that fails](surviving-mutations.md).
 
 **Mistakes.** The new test seemed to detect its patch, but also failed without it: it had expected 40 payloads, and the intake's window takes 27. The script does not run the unchanged sources, so `./run-tests` must pass first.
 And ending a job during its build left an incremental cache that no longer linked.

@@ -340,6 +340,11 @@ fn restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap() {
     connect_after_restore(|node| node.record_omitted_time(SECOND));
 }
 
+#[test]
+fn restored_daemon_reuses_no_connection_id_after_a_new_seed() {
+    connect_after_restore(|node| node.set_seed(8));
+}
+
 /// Bug 112.
 #[test]
 #[should_panic(expected = "the connection id is reused")]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, StallPattern,
     WorkloadParameters, get_host_name,
 };
 use ordercast_wire::request::Service;
@@ -277,4 +277,43 @@ fn worst_of_many_stalling_leaves_stays_active() {
     loaded.simulation.run_for(SECOND);
     loaded.run_fault(Fault::Stalls(vec![leaf], build_pattern(130 * MILLISECOND)), 5 * SECOND);
     assert_eq!(loaded.finish_run().count_suspensions(), 0);
+}
+
+/// The first acknowledgement of the leaf's new stream is late. As the path's round trip, that delay would excuse the
+/// equally late acknowledgement of the suspension, which arrives after the crash.
+#[test]
+fn late_acknowledgements_do_not_resume_a_crashed_leaf() {
+    let delay = 200 * MILLISECOND;
+    for crash_delay in [240, 300, 360].map(Duration::from_millis) {
+        let mut parameters = disable_followers(build_ring_parameters(9, 3));
+        parameters.settings.commit_copies = 2;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(SECOND);
+        let cluster = &mut simulation.cluster;
+        let ring = cluster.list_ring_members();
+        let is_served = |&leaf: &HostIndex| cluster.get_upstream(leaf) == Some(ring[1]);
+        let leaf = cluster.list_hosts_with_role(Role::Leaf).into_iter().find(is_served).unwrap();
+        let [recipient, sender] = [leaf, ring[0]].map(|host| cluster.connect_client(host, "client").unwrap());
+        cluster.join_group(recipient, "g0");
+        simulation.run_for(SECOND);
+        let (start, cluster) = (simulation.cluster.get_time(), &mut simulation.cluster);
+        let impairment = Impairment::Delay { probability: 1.0, min: delay, max: delay };
+        cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(
+            &[leaf],
+            Filter::Kind("StreamUp"),
+            impairment,
+        )]));
+        assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        cluster.inject_fault(Fault::PowerLoss(vec![ring[1]]));
+        simulation.run_for(crash_delay);
+        simulation.cluster.inject_fault(Fault::Crash(vec![leaf]));
+        simulation.run_for(2 * SECOND);
+        let outcome = Outcome { report: simulation.finish_without_healing(), start };
+        assert!(
+            outcome.list_blamed_hosts().contains(&leaf),
+            "crash_delay = {crash_delay:?}: d{leaf} was not suspended"
+        );
+        let resumption_count = outcome.count_events(|event| matches!(event, Event::Resumption { .. }));
+        assert_eq!(resumption_count, 0, "crash_delay = {crash_delay:?}");
+    }
 }

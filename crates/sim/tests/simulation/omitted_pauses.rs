@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger};
 use ordercast_wire::request::Service;
 
-use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers};
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers};
 
 const PAUSE: Duration = Duration::from_secs(14);
 
@@ -63,6 +63,18 @@ fn answer_from_the_new_generation_expires_the_lease_without_a_clock() {
         simulation.run_for(90 * MILLISECOND);
         expect_no_ordering(simulation, &hosts, Service::Agreed);
     }
+}
+
+/// The ring gets no probe, offer or query of the new generation, each of which could also end its ordering.
+#[test]
+fn answer_to_a_heartbeat_alone_expires_the_lease() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(7, 3));
+    let hosts = replace_generation(&mut simulation, 3, false);
+    let block_kind = |kind| LinkRule::impair_inbound(&hosts, Filter::Kind(kind), BLOCKED);
+    simulation.cluster.inject_fault(Fault::Links(["Reattach", "Probe", "Offer"].map(block_kind).into()));
+    simulation.run_until_trigger(Trigger::Datagram("Removed"), SECOND).expect("no daemon answers the ring");
+    simulation.run_for(10 * MILLISECOND);
+    expect_no_ordering(simulation, &hosts, Service::Agreed);
 }
 
 /// No answer from the new generation arrives, and no clock shows the pause.

@@ -272,6 +272,44 @@ fn large_message_is_ordered_on_slow_links() {
     }
 }
 
+/// Lets one of 9 ring members order `message_count` messages of 1 MiB in sequence, on links of 320 Mbit/s, beside
+/// another member's small ones. Requires that the ring does not change.
+fn assert_large_messages_keep_ring(message_count: usize) {
+    for seed in 0..4 {
+        let mut simulation = Simulation::form_cluster(disable_followers(Parameters { seed, ..build_parameters(11) }));
+        simulation.run_for(2 * SECOND);
+        let cluster = &mut simulation.cluster;
+        let (start, ring) = (cluster.get_time(), cluster.list_ring_members());
+        let [sender, other_sender] = [ring[1], ring[4]].map(|host| cluster.connect_client(host, "sender").unwrap());
+        let capacity = LinkCapacity { bytes_per_microsecond: 40, transmit_queue_bytes: 8 << 20 };
+        cluster.inject_fault(Fault::SlowLink((0..11).collect(), capacity));
+        for _ in 0..message_count {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 1 << 20));
+            let deadline = simulation.cluster.get_time() + SECOND;
+            while simulation.cluster.count_unordered_requests(sender) > 0 {
+                assert!(simulation.cluster.get_time() < deadline, "seed {seed}: the large message is not ordered");
+                assert!(simulation.cluster.send_message(other_sender, Service::Agreed, &["g0"], 10));
+                let is_ordered = |cluster: &Cluster| cluster.count_unordered_requests(other_sender) == 0;
+                simulation.wait_until("the small message is ordered", SECOND, is_ordered);
+            }
+        }
+        simulation.run_for(2 * SECOND);
+        Outcome { report: simulation.finish_run(), start }.assert_max_reformations(0);
+    }
+}
+
+/// The 8 copies of a visit of 512 KiB would delay the member's next token by over 100 ms.
+#[test]
+fn first_visits_of_a_large_message_cause_no_token_timeout() {
+    assert_large_messages_keep_ring(1);
+}
+
+/// The member's pings wait behind its entries for over 1 s, and those of a replacement would too.
+#[test]
+fn member_whose_own_burst_fills_its_link_is_not_replaced() {
+    assert_large_messages_keep_ring(5);
+}
+
 /// Returns the bytes that a leaf has put on its link for a message of 1 MiB, with and without followers. The simulator's
 /// slowest link has 8 Mbit/s. With the default timeouts divided by `time_divisor`, it acts as one that is so many times slower.
 fn send_over_slow_uplink(time_divisor: u32, transmit_queue_bytes: u64) -> Vec<u64> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ordercast_core::DATAGRAM_KINDS;
 use ordercast_core::status::Event;
 use ordercast_sim::{
     Cluster, ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, Snapshot,
@@ -9,7 +10,7 @@ use ordercast_sim::{
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{BLOCKED, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers};
 
 const HOST_COUNT: usize = 5;
 /// The connections that `build_simulation` opens. Both are members of `g0`.
@@ -156,6 +157,44 @@ fn restored_ring_member_that_has_missed_its_own_token_visits_leaves_the_ring() {
         simulation.wait_until("the client has a notice", 50 * MILLISECOND, |cluster| !cluster.is_open(RESTORED_CLIENT));
         expect_notice_and_new_incarnation(simulation, host);
     }
+}
+
+/// The member reads its leaf's acknowledgement and a ballot in one iteration. It gets no token that shows a later hop.
+#[test]
+fn restored_ring_member_makes_no_promise_after_a_leaf_has_acknowledged_lost_items() {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut parameters = disable_followers(build_ring_parameters(HOST_COUNT, 3));
+        parameters.settings.commit_copies = 2;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(SECOND);
+        let cluster = &mut simulation.cluster;
+        let leaf = select_host(cluster, LEAF);
+        let host = cluster.get_upstream(leaf).unwrap();
+        assert_eq!(
+            [host, leaf].map(|host| cluster.connect_client(host, "client")),
+            [RESTORED_CLIENT, OTHER_CLIENT].map(Ok)
+        );
+        cluster.join_group(OTHER_CLIENT, "g0");
+        simulation.run_for(SECOND);
+        (simulation, host)
+    });
+    let host = simulation.cluster.get_upstream(select_host(&simulation.cluster, LEAF)).unwrap();
+    send_messages(&mut simulation.cluster, OTHER_CLIENT, 20);
+    simulation.run_for(SECOND);
+    let blocked_kinds = DATAGRAM_KINDS.iter().filter(|kind| !["StreamUp", "PreVote", "Prepare"].contains(kind));
+    let rules = blocked_kinds.map(|kind| LinkRule::impair_inbound(&[host], Filter::Kind(kind), BLOCKED));
+    let loss = simulation.cluster.inject_fault(Fault::Links(rules.collect()));
+    simulation.run_for(MILLISECOND);
+    simulation.restore_snapshot(snapshot, Duration::ZERO);
+    simulation.cluster.parameters.read_budget = usize::MAX;
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![host]));
+    // The datagram of this request has the leaf's acknowledgement.
+    send_messages(&mut simulation.cluster, OTHER_CLIENT, 1);
+    simulation.run_for(SECOND);
+    [pause, loss].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+    let promise = simulation.run_until_trigger(Trigger::Datagram("Promised"), 10 * MILLISECOND);
+    assert_eq!(promise, None, "the restored member d{host} has voted with an outdated log");
+    expect_notice_and_new_incarnation(simulation, host);
 }
 
 #[test]

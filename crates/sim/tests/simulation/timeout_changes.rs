@@ -45,16 +45,20 @@ fn form_small_ring(timeout: Duration) -> (Simulation, Vec<HostIndex>, Vec<HostIn
 }
 
 /// Lets the leaves found a generation while the ring is paused, and resumes the ring after `pause_duration`. Returns
-/// whether the leaves ordered messages in the end.
+/// whether the leaves ordered messages in the end. With `is_pause_omitted`, only the members' wall clocks show the pause.
 fn restart_leaves_beside_paused_ring(
     simulation: &mut Simulation,
     [ring, leaves]: [&[HostIndex]; 2],
     pause_duration: Duration,
+    is_pause_omitted: bool,
 ) -> bool {
     simulation.cluster.inject_fault(Fault::Partition(ring.to_vec()));
     let pause = simulation.cluster.inject_fault(Fault::Pause(ring.to_vec()));
     simulation.cluster.restart_daemons(leaves);
     send_periodically(simulation, &leaves[..1], pause_duration);
+    if is_pause_omitted {
+        ring.iter().for_each(|&host| simulation.cluster.omit_pause(host, pause_duration, true));
+    }
     simulation.cluster.heal_fault(pause);
     send_periodically(simulation, ring, SECOND);
     let sender = send_periodically(simulation, &leaves[1..2], 15 * LONG_TIMEOUT)[0];
@@ -160,7 +164,7 @@ fn majority_that_restarts_during_a_decrease_waits_for_the_longer_lease() {
         for &host in &leaves {
             reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap();
         }
-        assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], pause_duration));
+        assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], pause_duration, false));
     }
 }
 
@@ -178,13 +182,18 @@ fn generation_that_is_founded_during_a_decrease_completes_it_after_the_longer_le
     assert!(duration > 12 * LONG_TIMEOUT, "the decrease was complete after {duration:?}");
 }
 
+/// A ring that measures its own pause waits for its voters again. After an omitted pause, only the lease stops it.
 #[test]
 fn completed_decrease_leaves_no_longer_lease() {
+    [false, true].into_iter().for_each(restart_leaves_after_decrease);
+}
+
+fn restart_leaves_after_decrease(is_pause_omitted: bool) {
     let (mut simulation, ring, leaves) = form_small_ring(LONG_TIMEOUT);
     (0..9).for_each(|host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap());
     wait_for_adoption(&mut simulation, &leaves, SHORT_TIMEOUT);
     leaves.iter().for_each(|&host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT; 2]).unwrap());
-    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND));
+    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND, is_pause_omitted));
 }
 
 /// A generation that has missed an increase gets its quorum back from a host that another one can count for longer.
@@ -332,7 +341,7 @@ fn restart_leaves_with_lower_timeout(get_stored_limit: fn(&Config) -> Duration) 
         config.tuning.inherited_lease_end = now + get_stored_limit(config);
         config.settings.suspicion_timeout = SHORT_TIMEOUT;
     }
-    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND));
+    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND, false));
 }
 
 #[test]

@@ -289,12 +289,15 @@ fn full_holder_answers_fetches() {
     let payload_loss = cluster.block_payloads(&[recipient.upstream]);
     cluster.send_agreed_messages(1, 1000);
     cluster.wait_until_ordered(sender);
+    // These include an extra replica, which could answer instead.
+    let mut failing_hosts = cluster.simulation.cluster.list_payload_hosts();
+    failing_hosts.retain(|&host| host != full_host);
     // The upstream fails with descriptors that no ring member has, whose payloads fill the holder.
     cluster.impair_links(LinkRule::impair_outbound(&[sender.upstream], Filter::Kind("FeedUp"), BLOCKED));
     cluster.send_agreed_messages(10, 10_000);
     cluster.run_for(10 * MILLISECOND);
     assert!(cluster.get_counters(full_host).retained_bytes >= 50_000);
-    cluster.inject_fault(Fault::PowerLoss(cluster.holders[..2].to_vec()));
+    cluster.inject_fault(Fault::PowerLoss(failing_hosts));
     cluster.inject_fault(Fault::Pause(vec![sender.host]));
     cluster.heal_fault(payload_loss);
     cluster.run_for(SECOND);

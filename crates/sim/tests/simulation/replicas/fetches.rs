@@ -239,10 +239,11 @@ fn admissions_do_not_multiply_the_retained_bytes_of_a_safe_message() {
 #[test]
 fn late_datagram_of_a_removed_replica_opens_no_link() {
     // Exactly one of the holders pushes to the recipient's upstream.
-    for holder_index in 0..COMMIT_COPIES {
+    // After an earlier message, the late datagrams acknowledge data that a new link has not sent, which also discards them.
+    for (holder_index, earlier_count) in (0..COMMIT_COPIES).flat_map(|index| [(index, 0), (index, 1)]) {
         let mut cluster = ReplicaCluster::start_default();
         let (holder, recipient) = (cluster.holders[holder_index], cluster.add_remote_recipient());
-        cluster.send_agreed_messages(1, 5000);
+        cluster.send_agreed_messages(earlier_count, 5000);
         cluster.run_for(100 * MILLISECOND);
         cluster.impair_links(LinkRule::impair_pair(holder, recipient.upstream, LINK, build_delay(12 * SECOND)));
         cluster.send_agreed_messages(50, 5000);

@@ -203,10 +203,11 @@ fn leaf_only_daemons_never_become_replicas() {
 }
 
 /// The leader selects a learner for the ring whose `AddFollowers` record is still on its way. That daemon then gets its
-/// feed before the second snapshot.
+/// feed before the second snapshot. That needs a stop whose drain ends at that time, so the stop's lead varies.
 #[test]
 fn late_snapshot_does_not_replace_the_state_of_a_new_follower() {
-    for step_index in 0..60 {
+    for stop_lead_ms in (0..180).step_by(3).chain((180..800).step_by(10)) {
+        let stop_lead = stop_lead_ms as u32 * MILLISECOND;
         let mut parameters = build_ring_parameters(8, 3);
         (parameters.settings.commit_copies, parameters.tuning.replica_count) = (3, Some(8));
         parameters.network.delay = 5 * MILLISECOND;
@@ -221,9 +222,9 @@ fn late_snapshot_does_not_replace_the_state_of_a_new_follower() {
         let ack_loss = simulation.cluster.inject_fault(Fault::Noise(vec![ack_loss]));
         simulation.start_workload(WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(8) });
         let (start, member) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members()[1]);
-        simulation.run_for(400 * MILLISECOND - 3 * MILLISECOND * step_index);
+        simulation.run_for((400 * MILLISECOND).saturating_sub(stop_lead));
         simulation.cluster.inject_fault(Fault::Stop(vec![member]));
-        simulation.run_for(3 * MILLISECOND * step_index);
+        simulation.run_for(stop_lead);
         simulation.cluster.heal_fault(ack_loss);
         simulation.run_for(2 * SECOND);
         Outcome { report: simulation.finish_run(), start }.assert_only_affected(&[member]);

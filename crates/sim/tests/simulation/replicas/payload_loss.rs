@@ -327,9 +327,54 @@ fn origin_that_submits_its_messages_again_replaces_their_holders() {
     outcome.assert_only_affected(&holders);
 }
 
+/// The origin is a recipient, so its new stream waits for the payloads and confirms none of its records.
+#[test]
+fn resubmission_supplies_the_payloads_of_an_origin_that_no_fetch_reaches() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_recipient(cluster.sender.host));
+    cluster.impair_links(LinkRule::impair_pair(sender.upstream, sender.host, Filter::All, BLOCKED));
+    cluster.block_payloads(&[sender.host]);
+    // The origin stays a leaf.
+    cluster.impair_links(LinkRule::impair_inbound(&[sender.host], Filter::Kind("TransferDown"), BLOCKED));
+    cluster.send_agreed_messages(3, 1000);
+    cluster.send_agreed_messages(1, 20_000);
+    cluster.run_for(30 * MILLISECOND);
+    cluster.inject_fault(Fault::PowerLoss(cluster.simulation.cluster.list_payload_hosts()));
+    cluster.run_for(2 * SECOND);
+    let waits = list_waits(&cluster.finish_run(), sender, recipient);
+    assert!(waits.len() == 4 && waits.iter().all(|&wait| wait < SECOND), "waits = {waits:?}");
+}
+
 #[test]
 fn payload_is_not_lost_while_its_origin_is_paused() {
     recover_from_origin(5 * SECOND).0.assert_no_disconnect();
+}
+
+/// The recipient is cut off, because the socket of a paused one would keep the messages.
+#[test]
+fn former_replica_that_was_no_holder_supplies_the_last_copy() {
+    let mut cluster = ReplicaCluster::start_default();
+    let recipient = add_local_recipient(&mut cluster);
+    let replica = cluster.add_recipient(*cluster.list_remote_leaves().last().unwrap()).upstream;
+    let partition = cluster.inject_fault(Fault::Partition(vec![recipient.host]));
+    cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
+    cluster.run_for(SUSPENSION_TIME);
+    demote_replica(&mut cluster, replica);
+    let mut failing_hosts = cluster.simulation.cluster.list_payload_hosts();
+    failing_hosts.retain(|&host| host != replica);
+    failing_hosts.push(cluster.sender.host);
+    cluster.inject_fault(Fault::PowerLoss(failing_hosts.clone()));
+    cluster.run_for(SECOND);
+    expect_retained_messages(cluster, recipient, partition, &[failing_hosts, vec![replica]].concat());
+}
+
+/// Makes `replica` a leaf, and prevents its next promotion.
+fn demote_replica(cluster: &mut ReplicaCluster, replica: HostIndex) {
+    cluster.impair_links(LinkRule::impair_outbound(&[replica], Filter::Kind("FeedUp"), BLOCKED));
+    cluster.simulation.wait_until("the replica is a leaf", 2 * SECOND, |cluster| {
+        cluster.list_hosts_with_role(Role::Leaf).contains(&replica)
+    });
+    cluster.impair_links(LinkRule::impair_inbound(&[replica], Filter::Kind("TransferDown"), BLOCKED));
 }
 
 /// The upstream of another recipient has had a push, and may since have become a leaf.
@@ -343,11 +388,7 @@ fn loss_of_every_holder_removes_no_daemon_while_another_replica_has_a_copy() {
         cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
         cluster.run_for(SUSPENSION_TIME);
         if is_demoted {
-            cluster.impair_links(LinkRule::impair_outbound(&[replica], Filter::Kind("FeedUp"), BLOCKED));
-            cluster.simulation.wait_until("the replica is a leaf", 2 * SECOND, |cluster| {
-                cluster.list_hosts_with_role(Role::Leaf).contains(&replica)
-            });
-            cluster.impair_links(LinkRule::impair_inbound(&[replica], Filter::Kind("TransferDown"), BLOCKED));
+            demote_replica(&mut cluster, replica);
         }
         let holders = cluster.holders.clone();
         cluster.inject_fault(Fault::PowerLoss([&holders[..], &[cluster.sender.host]].concat()));
