@@ -99,7 +99,7 @@ A sequencer now keeps the verdict at each change of the ring, and its replica st
 
 No check can prevent that while a daemon delivers on one replica's word. A replica that has lost a membership sends exactly the stream that a healthy one would send if the client had not been due those messages, and the daemon has no other input.
 So each delivery would have to wait for a second replica's result. That means a second stream for each daemon, or a checkpoint and its reports, about two rotations, before each message.
-The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain, so it was not built.
+The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain. See the [attempt](#attempt-a-sum-at-the-start-of-a-new-stream).
 
 **A copy of a diverged leader can stop a healthy member,** with notices. Three of the four tests `copy_of_a_leader_that_diverges_after_…` are expected to fail.
 
@@ -129,3 +129,11 @@ The sum has 8 bits, so that it is computed as fast as the copy. It detects every
 A prototype appended a CRC to each frame of both shared-memory queues, and the reader verified it. `frame_that_changes_in_the_queue_is_rejected` then passed.
 But the trailer changes the queues' byte counts. `queue_equals_its_model` and one test of a graceful stop failed, and two suites of the Rust library had not ended after 45 s. Those were not traced.
 A complete version needs a capability, a second layout for the libraries of 0.3.0, and a CRC of each delivery, and would still leave the socket transport and the client's own copy unchecked. It was not kept.
+
+## Attempt: a sum at the start of a new stream
+
+In a prototype of 35 lines, a new upstream subtracted the daemon's retained items from the sequencer's sum, and sent the result as the first frame. The daemon added the repeated items, and compared before its first new one.
+`notice_precedes_every_message_after_the_gap` and `notice_precedes_every_message_after_an_omitted_retained_one` then passed, as did the other tests of their two modules. 88 of 89 tests of failovers, late leaves, snapshots and lost payloads passed, and the other failed without the sum too.
+
+It was not kept, because it is incomplete in ways that can harm a healthy daemon. It scans the whole store in one step for each new stream. By reading, a stream that skips items while its window is full cannot renew its sum, so the daemon would be removed falsely.
+It also lacks the check of the protocol version. With those three corrected, it would close the two tests, but not the case without a crash.

@@ -39,6 +39,8 @@ Two clusters on one machine that have the same key and the same daemon names del
 | A record expires after one lease | A restart of over 1.3 s would end the generation again, which is [bug 740](bug-740-restart-ends-generation.md) |
 | Every founding beside a silent host waits | It is the only fix for founders without any record. A first start with one host down would take `removal_timeout`, and the first `connect` would fail |
 
+**A first version** also waited for a process that had only changed its socket, and had removed its old file. `2004_stale_generation_file.py` then got no new generation within its 7 s. Such a process no longer counts as moved.
+
 **Cost.** A majority of both restarted and rebooted or new hosts founds about `removal_timeout` later while a host is silent, so a `connect` can time out meanwhile. Four simulator tests had that in their set-up, and now reboot those hosts, with the same time limits:
 `daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generation`, `running_host_that_has_missed_a_change_does_not_block_a_cold_start`,
 `member_that_learns_its_promotion_late_inherits_no_expired_lease` and `leaf_that_is_resumed_on_late_datagrams_restores_no_quorum`. A probe has one more byte, and a vote four.

@@ -90,6 +90,8 @@ pub struct Tuning {
     /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
     /// it, the daemon counts for quorum only once a majority of the hosts has consumed its admission.
     pub inherited_presence: Option<GenerationRecord>,
+    /// Whether this process has removed a record of its daemon from this machine, even one that it could not inherit.
+    pub has_removed_record: bool,
     /// The [`Node::get_process_id`](crate::Node::get_process_id) of an earlier process that has provably ended. This process
     /// then replaces that one at any address, without waiting for its removal.
     pub ended_process_id: Option<u64>,
@@ -141,6 +143,7 @@ impl Default for Tuning {
             previous_suspicion_timeout: Duration::ZERO,
             inherited_lease_end: Time(0),
             inherited_presence: None,
+            has_removed_record: false,
             ended_process_id: None,
             supported_versions: SUPPORTED_VERSIONS,
             max_founding_version: 0,

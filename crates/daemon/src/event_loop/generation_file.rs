@@ -40,6 +40,8 @@ pub(super) struct GenerationFile {
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
     owner: Option<String>,
     stored_generation_record: Option<GenerationRecord>,
+    /// See [`ordercast_core::Tuning::has_removed_record`].
+    pub has_removed_record: bool,
 }
 
 /// Returns the kernel's boot id. With `vm_clock`, a restore from a snapshot changes the result like a reboot.
@@ -103,10 +105,13 @@ impl GenerationFile {
             daemon_name: daemon_name.to_owned(),
             owner: read_boot_id(vm_clock).ok().map(|id| format!("{id} {daemon_name}")),
             stored_generation_record: None,
+            has_removed_record: false,
         };
         file.suffixed_paths =
             file.file_names.iter().flat_map(|name| file.list_own_files(&format!("{name}-"))).collect();
         let generation_record = file.read_generation_record();
+        let has_file = file.iterate_all_paths().any(|path| is_own_file(&path));
+        file.has_removed_record = has_file;
         file.remove_files()?;
         file.remove_expired_files();
         Ok((file, generation_record))
@@ -305,6 +310,14 @@ mod tests {
             assert_eq!(host.open_default_file().1, expected);
             assert_eq!(file.list_own_files(FILE_NAME_PREFIX).len(), 0);
         }
+    }
+
+    #[test]
+    fn process_with_another_socket_knows_that_it_has_removed_the_value() {
+        let host = Host::new();
+        host.open_default_file().0.store_generation_record(RECORD).unwrap();
+        let open_file = || host.open_file("moved.sock", "daemon", &[KEY]).0;
+        assert_eq!([open_file().has_removed_record, open_file().has_removed_record], [true, false]);
     }
 
     #[test]

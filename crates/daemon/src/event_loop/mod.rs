@@ -170,6 +170,7 @@ impl EventLoop {
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
         let (generation_file, generation_record) = GenerationFile::open(config, vm_clock.as_ref())?;
         node_config.tuning.inherited_presence = generation_record;
+        node_config.tuning.has_removed_record = generation_file.has_removed_record;
         let token_file = TokenFile::open(&config.socket_path);
         let process_id = draw_unique_value();
         let process_file = ProcessFile::open(config, process_id, vm_clock.as_ref());

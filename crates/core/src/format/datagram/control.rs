@@ -104,7 +104,7 @@ pub(crate) struct ProbeOptions {
 pub(crate) struct VoterState {
     /// Whether it has a [`GenerationRecord`](crate::GenerationRecord).
     pub has_record: bool,
-    /// Whether its process has neither inherited one nor been in a generation.
+    /// Whether its process has neither found one on its machine nor been in a generation.
     pub may_have_moved: bool,
     /// Whether a generation that has lost its quorum at the start of that process can still exist.
     pub is_recently_started: bool,

@@ -16,9 +16,10 @@ impl VoterState {
     pub fn new(context: &Context, has_record: bool, has_left_generation: bool, process_age: Duration) -> Self {
         // A generation that lacks a host orders only after a whole lease.
         let wait = context.get_absence_limit().saturating_sub(context.get_duration(Timeouts::BASE_LEASE) / 2);
+        let tuning = &context.config.tuning;
         Self {
             has_record,
-            may_have_moved: context.config.tuning.inherited_presence.is_none() && !has_left_generation,
+            may_have_moved: tuning.inherited_presence.is_none() && !tuning.has_removed_record && !has_left_generation,
             is_recently_started: process_age < wait,
         }
     }
