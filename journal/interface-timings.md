@@ -159,3 +159,21 @@ The comparison with real client processes, in three alternating runs of 10 s:
 The generator's two high values had steal time, and its run without any gave the lowest. Against that run, separate processes add 0.8 ms at p50 and 1.2 ms at p99, where the earlier
 comparison on a busy machine found 0.2 and 0.3 ms. The cause was the measurement. The client library rounds a timeout up to a millisecond, which a feature of another crate had hidden in this
 program, so the processes sent late. The 0.1.0 program measured 0.48 / 0.85 ms against its own daemon and 0.46 / 0.88 against the current one. It now measures from the actual send, and gives 0.35 / 0.66 to 0.68 ms.
+
+## The libraries after the bug fixes, against 19671fec
+
+The programs that `measure_interfaces` runs for each library were started directly, with one daemon of b9697a47 on the same 2 cores, at a load average of about 80. C, Go, Java and TypeScript used `resume`. C stands for Rust, and tokio was not measured.
+Each cell is the median of three alternating runs, before and after, in microseconds per agreed message of 1 byte. The client process's CPU time is in parentheses. It includes the start, Java's warm-up, and for "Receive" the sends of those messages.
+
+| Library | Send, 200,000 | Receive, 400,000 | Round trip, 3,000 |
+| --- | --- | --- | --- |
+| c-shm | 0.844 → 0.881 (0.244 → 0.256) | 0.392 → 0.49 (0.57 → 0.625) | 200 → 139 (36.4 → 37.3) |
+| c-socket | 3.55 → 5.72 (2.48 → 2.55) | 0.399 → 0.429 (2.39 → 2.68) | 69.7 → 54.3 (37.7 → 34.6) |
+| python | 5.4 → 4.92 (6.19 → 6.05) | 3.53 → 2.76 (8.35 → 8.95) | 204 → 174 (149 → 149) |
+| asyncio | 19.7 → 9.83 (7.66 → 5.61) | 2.36 → 4.62 (7.8 → 8.36) | 77.4 → 108 (111 → 127) |
+| go | 4.9 → 5.87 (3.1 → 3.25) | 0.553 → 0.637 (4.16 → 4.07) | 53.9 → 60.6 (29.3 → 30.5) |
+| java | 9.02 → 8.06 (14.6 → 13.3) | 1.14 → 1.19 (13 → 13) | 104 → 83.6 (662 → 745) |
+| typescript | 6.57 → 6.53 (5.85 → 6.2) | 0.916 → 1.79 (6.75 → 8.48) | 172 → 194 (192 → 214) |
+
+The elapsed times differ by up to a factor of 2 in both directions, so they show only the machine's load. Most CPU times are within 15% of the earlier ones, which three runs cannot separate from noise.
+The exception that may be a cost is TypeScript's receive, with 26% more CPU time. Its cause was not measured. A resuming receive now reads the clock ([4020](bug-4020-backlog-delays-reconnection.md)).
