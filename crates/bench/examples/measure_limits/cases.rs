@@ -22,6 +22,8 @@ const MEMBERSHIP_COUNT: usize = 1_000_000;
 const PREFIXES_PER_CONNECTION: usize = 4096;
 const PREFIX_CONNECTION_COUNT: usize = 16;
 const SHARDING_COUNT: usize = 32;
+/// The most groups of 3 bytes in one SUBSCRIBE.
+const MAX_TARGET_COUNT: usize = 209_000;
 const THREAD_COUNT: usize = 64;
 const OUTCOME_COUNT: usize = 131_072;
 /// Their longest names fit one request.
@@ -60,6 +62,9 @@ pub const CASES: &[Case] = &[
     }),
     define_case("group_table", "The same with the longest names, which is `max_group_table_bytes`", |clients| {
         join_groups(clients, MAX_GROUP_NAME_BYTES)
+    }),
+    define_case("subscribe", "4 connections with a SUBSCRIBE of 1 MiB each, which has 209,000 groups", |clients| {
+        subscribe_shortest_names(clients, 4, Start::Now)
     }),
     define_case("prefixes", "65,536 prefixes of 255 bytes", |clients| {
         add_prefixes(clients, |index| Prefix::new(build_name(index, MAX_GROUP_NAME_BYTES)))
@@ -149,6 +154,19 @@ fn join_groups(clients: &mut Clients, name_bytes: usize) -> Result<()> {
     send_queries(clients)
 }
 
+/// Returns 3 bytes from `A` on.
+fn build_short_name(index: usize) -> String {
+    [index, index / 62, index / (62 * 62)].map(|digit| char::from(b'A' + (digit % 62) as u8)).iter().collect()
+}
+
+fn subscribe_shortest_names(clients: &mut Clients, connection_count: usize, start: Start) -> Result<()> {
+    let targets = Vec::from_iter((0..MAX_TARGET_COUNT).map(|index| build_short_name(index).into()));
+    let options = build_options(Transport::SharedMemory).receive_limit_bytes(MAX_RECEIVE_LIMIT_BYTES);
+    (0..connection_count).try_for_each(|_| clients.add_connection(&options).map(drop))?;
+    clients.connections.iter_mut().try_for_each(|connection| connection.subscribe(start, &targets))?;
+    clients.connections.iter_mut().try_for_each(wait_for_replay_end)
+}
+
 fn add_prefixes(clients: &mut Clients, build_prefix: impl Fn(usize) -> Prefix) -> Result<()> {
     for start in (0..PREFIX_CONNECTION_COUNT).map(|index| index * PREFIXES_PER_CONNECTION) {
         let targets = Vec::from_iter((start..start + PREFIXES_PER_CONNECTION).map(|index| build_prefix(index).into()));
@@ -222,11 +240,8 @@ fn fill_retention(clients: &mut Clients) -> Result<()> {
 }
 
 fn replay_history(clients: &mut Clients) -> Result<()> {
-    let targets = Vec::from_iter((0..70_000).map(|index| build_name(index, 12).into()));
-    clients.send_messages(2_500_000, Service::Agreed, &[build_name(0, 12)], 200)?;
-    let connection = clients.add_connection(&build_options(Transport::SharedMemory))?;
-    connection.subscribe(Start::Oldest, &targets)?;
-    wait_for_replay_end(connection)
+    clients.send_messages(2_500_000, Service::Agreed, &[build_short_name(0)], 200)?;
+    subscribe_shortest_names(clients, 1, Start::Oldest)
 }
 
 fn end_resuming_connections(clients: &mut Clients) -> Result<()> {

@@ -117,7 +117,8 @@ impl<G> GroupTable<G> {
     fn create_shards(&mut self) {
         if self.shards.len() == 1 {
             let entries = std::mem::take(&mut self.shards[0]);
-            self.shards.resize_with(SHARD_COUNT, HashTable::new);
+            // With this capacity, each name is hashed once.
+            self.shards = (0..SHARD_COUNT).map(|_| HashTable::with_capacity(2 * entries.len() / SHARD_COUNT)).collect();
             for entry in entries {
                 let (hash, shard_index) = self.locate_name(&entry.0);
                 self.shards[shard_index].insert_unique(hash, entry, |(key, _)| self.hasher.hash_one(key.as_slice()));

@@ -16,6 +16,11 @@ pub(super) struct PendingChanges {
 }
 
 impl PendingChanges {
+    pub fn reserve_changes(&mut self, change_count: usize) {
+        self.groups.reserve(change_count);
+        self.outcomes.reserve(change_count);
+    }
+
     pub fn count_changes(&self) -> u32 {
         self.groups.len() as u32
     }
@@ -29,10 +34,12 @@ impl PendingChanges {
         self.outcomes.contains_key(group)
     }
 
-    pub fn add_change(&mut self, group: &str, is_join: bool) {
+    /// Returns the previous result of [`Self::find_outcome`].
+    pub fn add_change(&mut self, group: &str, is_join: bool) -> Option<bool> {
         self.groups.push_back(group.as_bytes().into());
         let outcome = self.outcomes.entry(group.as_bytes().into()).or_default();
-        *outcome = (outcome.0 + 1, is_join);
+        let (change_count, was_join) = std::mem::replace(outcome, (outcome.0 + 1, is_join));
+        (change_count > 0).then_some(was_join)
     }
 
     pub fn remove_oldest_change(&mut self) {

@@ -236,21 +236,27 @@ impl ClientTable {
         if std::mem::replace(&mut connection.has_joined, true) && (start != Start::Now || !leave_ids.is_empty()) {
             return Err(ResumptionError::LateReplay);
         }
-        let (mut accepted_targets, mut refusals) = (Vec::new(), Vec::new());
+        // A request can have 200,000 targets, so no table grows in steps.
+        let (mut accepted_targets, mut refusals) = (Vec::with_capacity(targets.len()), Vec::new());
+        let mut new_join_counts = vec![0; targets.len() / MAX_TARGETS_PER_RECORD + 1];
         let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
-        let (mut seen_targets, mut new_joins, mut prefix_count) = (HashSet::new(), HashSet::new(), 0);
-        for &target in targets.iter().filter(|&&target| seen_targets.insert(target)) {
+        let (mut seen_targets, mut prefix_count) = (HashSet::with_capacity(targets.len()), 0);
+        for (index, &target) in targets.iter().enumerate().filter(|&(_, target)| seen_targets.insert(target)) {
             let is_at_limit = membership_count + self.pending_join_count >= config.tuning.max_membership_count;
             match target {
                 Target::Group(group) if group.starts_with(DIRECT_ADDRESS_PREFIX) => {
                     refusals.push((target, JoinRefusal::InvalidGroupName))
                 }
                 Target::Group(group) if !is_at_limit || connection.is_joined(connection_id, group, delivery) => {
-                    if !connection.is_joined(connection_id, group, delivery) {
+                    let changes = connection.changes.get_or_insert_default();
+                    changes.reserve_changes(targets.len() - index);
+                    let outcome = changes.add_change(group, true);
+                    let has_member =
+                        || delivery.is_some_and(|delivery| delivery.groups.has_member(group, connection_id));
+                    if !outcome.unwrap_or_else(has_member) {
                         self.pending_join_count += 1;
-                        new_joins.insert(target);
+                        new_join_counts[accepted_targets.len() / MAX_TARGETS_PER_RECORD] += 1;
                     }
-                    connection.changes.get_or_insert_default().add_change(group, true);
                     accepted_targets.push(target);
                 }
                 Target::Prefix(_) if prefix_count < MAX_PREFIXES_PER_CONNECTION => {
@@ -271,7 +277,8 @@ impl ClientTable {
         self.subscribers.add_subscriber(client, replay);
         let record_count = accepted_targets.len().div_ceil(MAX_TARGETS_PER_RECORD).max(1);
         let (mut chunks, mut remaining_bytes) = (accepted_targets.chunks(MAX_TARGETS_PER_RECORD), cost_bytes);
-        for is_last_record in (1..=record_count).map(|number| number == record_count) {
+        for (index, &new_join_count) in new_join_counts[..record_count].iter().enumerate() {
+            let is_last_record = index + 1 == record_count;
             let (mut groups, mut prefixes, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
             let chunk = chunks.next().unwrap_or_default();
             for &target in chunk {
@@ -288,7 +295,7 @@ impl ClientTable {
             remaining_bytes -= part_bytes;
             let header = RequestHeader {
                 change_count: group_count as u16,
-                new_join_count: chunk.iter().filter(|&target| new_joins.contains(target)).count() as u16,
+                new_join_count,
                 awaits_replay,
                 is_partial: !is_last_record,
                 charge: self.windows.groups.compute_subscription_charge(chunk.len()),
