@@ -117,6 +117,11 @@ impl<T: Default> PrefixTable<T> {
         self.text_counts.is_empty()
     }
 
+    /// Each element frees the values of one text.
+    pub fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.shardings_by_text.into_garbage()
+    }
+
     /// Returns the work of [`Self::for_each_match`] and [`Self::update_value`] since the last call.
     #[inline]
     pub fn take_lookup_count(&self) -> usize {

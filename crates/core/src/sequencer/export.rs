@@ -1,4 +1,4 @@
-//! Copies the group table to a learner in bounded steps, while the table keeps changing.
+//! Copies the group table and the subscriptions to a learner in bounded steps, while the table keeps changing.
 //!
 //! The export encodes every group, and then again those that have changed since. A learner's snapshot is taken only once
 //! none is left, so the log need not be kept during the copy. See `journal/large-group-tables.md`.
@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::Sequencer;
 use super::groups::{ConnectionKey, Group, remove_membership};
+use super::subscriptions::export::{EXPORTED_SUBSCRIPTIONS_VERSION, decode_name};
 use crate::base::member_list::locate_members;
 use crate::format::datagram::{Malformed, append_encoded};
 use crate::format::group_table::{GroupCursor, GroupTable};
@@ -50,14 +51,21 @@ impl Sequencer {
         Self { groups: GroupTable::new(hash_seed), ..self }
     }
 
-    /// Returns the number of groups.
+    /// Returns the number of groups and subscriptions that it has.
     pub fn begin_export(&mut self) -> usize {
-        self.export = Some(Export { cursor: Some(self.groups.create_cursor()), ..Export::default() });
-        self.groups.count_groups()
+        let mut export = Export { cursor: Some(self.groups.create_cursor()), ..Export::default() };
+        let mut count = self.groups.count_groups();
+        if self.get_settings().protocol_version >= EXPORTED_SUBSCRIPTIONS_VERSION {
+            export.changed_names = self.subscriptions.begin_export();
+            count += self.subscriptions.count_subscriptions();
+        }
+        self.export = Some(export);
+        count
     }
 
     pub fn end_export(&mut self) {
         self.export = None;
+        self.subscriptions.end_export();
     }
 
     pub fn is_exporting(&self) -> bool {
@@ -81,6 +89,7 @@ impl Sequencer {
     /// has differed from its checksum.
     pub fn continue_export(&mut self) -> (Vec<Bytes>, bool) {
         let export = self.export.as_mut().expect("an export is in progress");
+        export.changed_names.extend(self.subscriptions.take_changed_names());
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
         while chunks.len() < MAX_CHUNKS_PER_STEP << export.failed_pass_count.min(MAX_STEP_DOUBLING_COUNT) {
             let unvisited_name = export.cursor.as_mut().and_then(|cursor| self.groups.advance_cursor(cursor));
@@ -92,9 +101,13 @@ impl Sequencer {
                 chunks.extend((!chunk.is_empty()).then(|| chunk.into()));
                 return (chunks, !self.has_corrupt_group);
             };
-            let group = self.groups.find_group(&name);
-            self.has_corrupt_group |= group.is_some_and(|group| !group.is_checksum_valid(&name));
-            append_encoded(&mut chunk, &(name.as_slice(), group));
+            if let Some(key) = decode_name(&name) {
+                append_encoded(&mut chunk, &(name.as_slice(), self.subscriptions.list_prefixes(key)));
+            } else {
+                let group = self.groups.find_group(&name);
+                self.has_corrupt_group |= group.is_some_and(|group| !group.is_checksum_valid(&name));
+                append_encoded(&mut chunk, &(name.as_slice(), group));
+            }
             if chunk.len() >= CHUNK_BYTES {
                 chunks.push(std::mem::take(&mut chunk).into());
             }
@@ -102,14 +115,22 @@ impl Sequencer {
         (chunks, export.cursor.is_none() && export.changed_names.is_empty() && !self.has_corrupt_group)
     }
 
-    /// Each element frees one group, or one group name of a connection.
+    /// Each element frees one group, one group name of a connection, or a few subscriptions.
     pub fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.groups.into_garbage().chain(self.connections.into_values().flatten().map(drop))
+        let names = self.connections.into_values().flatten().map(drop);
+        self.groups.into_garbage().chain(names).chain(self.subscriptions.into_garbage())
     }
 
     /// Adds, replaces or removes the groups of a chunk, also in the connections of their members.
     pub fn import_groups(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
         while !chunk.is_empty() {
+            let (name, rest) = postcard::take_from_bytes(chunk)?;
+            if let Some(key) = decode_name(name) {
+                let (prefixes, rest) = postcard::take_from_bytes(rest)?;
+                self.subscriptions.replace_prefixes(key, prefixes);
+                chunk = rest;
+                continue;
+            }
             let ((name, group), rest): ((&str, Option<Group>), _) = postcard::take_from_bytes(chunk)?;
             if let Some(previous) = self.groups.remove_group(name.as_bytes()) {
                 self.group_table_checksum = self.group_table_checksum.wrapping_sub(previous.membership.checksum);
@@ -128,13 +149,14 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Completes a decoded snapshot with the groups that `importer` has imported.
+    /// Completes a decoded snapshot with the groups and the subscriptions that `importer` has imported.
     pub fn take_groups(&mut self, importer: &mut Sequencer) -> Result<(), Malformed> {
         if importer.connections.last_key_value().is_some_and(|(&(slot, _), _)| usize::from(slot) >= self.daemons.len())
             || importer.group_table_checksum != self.group_table_checksum
         {
             return Err(Malformed);
         }
+        self.subscriptions.take_imported(&mut importer.subscriptions)?;
         (self.groups, self.connections) =
             (std::mem::take(&mut importer.groups), std::mem::take(&mut importer.connections));
         Ok(())

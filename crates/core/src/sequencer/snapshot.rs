@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::subscriptions::export::EXPORTED_SUBSCRIPTIONS_VERSION;
 use super::*;
 use crate::VersionRange;
 use crate::format::connection_record::TRACKED_LEAVE_VERSION;
@@ -124,6 +125,7 @@ macro_rules! use_format {
 }
 
 const _: () = assert!(SAFE_OFFER_VERSION == TRACKED_LEAVE_VERSION, "one suffix has the state of both");
+const _: () = assert!(SAFE_OFFER_VERSION == EXPORTED_SUBSCRIPTIONS_VERSION, "that suffix also has the checksum");
 
 use_format!(Sequencer, SequencerFormat);
 use_format!(Daemon, DaemonFormat);
@@ -134,7 +136,8 @@ impl Sequencer {
         let version = self.get_settings().protocol_version;
         let mut output = vec![version];
         if version >= SAFE_OFFER_VERSION {
-            append_versioned(&mut output, version, &(self, &self.safe.held_ids, &self.leaves));
+            let state = (self, &self.safe.held_ids, &self.leaves, self.subscriptions.find_exported_checksum());
+            append_versioned(&mut output, version, &state);
         } else {
             append_versioned(&mut output, version, self);
         }
@@ -146,11 +149,13 @@ impl Sequencer {
         let (&version, state) =
             bytes.split_first().filter(|&(&version, _)| supported_versions.contains(version)).ok_or(Malformed)?;
         let versions = VersionRange { min: version, max: version };
-        let (mut sequencer, held_ids, leaves): (Self, _, _) = match version >= SAFE_OFFER_VERSION {
+        let (mut sequencer, held_ids, leaves, expected_checksum): (Self, _, _, _) = match version >= SAFE_OFFER_VERSION
+        {
             true => decode_versioned(state, versions)?,
-            false => (decode_versioned(state, versions)?, Default::default(), Default::default()),
+            false => (decode_versioned(state, versions)?, Default::default(), Default::default(), None),
         };
         (sequencer.safe.held_ids, sequencer.leaves) = (held_ids, leaves);
+        sequencer.subscriptions.expected_checksum = expected_checksum;
         sequencer.rebuild_indexes();
         Ok(sequencer)
     }

@@ -1,12 +1,13 @@
 //! Prefix subscriptions, and the records that add all targets of a SUBSCRIBE at one position.
 
 mod dense_prefixes;
+pub(super) mod export;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer};
 
 use super::groups::ConnectionKey;
 use super::{DENSE_MEMBER_COUNT, Sequencer};
@@ -36,12 +37,18 @@ struct Subscribers {
     connection_counts: BTreeMap<Slot, u32>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 pub(super) struct Subscriptions {
     #[serde(deserialize_with = "decode_prefixes")]
     prefixes_by_connection: PrefixesByConnection,
     #[serde(skip)]
     index: SubscriptionIndex,
+    /// Present during an [`export`]: the connections whose prefixes have changed since its last step.
+    #[serde(skip)]
+    changed_keys: Option<BTreeSet<ConnectionKey>>,
+    /// Present in a decoded snapshot that has omitted the subscriptions.
+    #[serde(skip)]
+    pub expected_checksum: Option<u64>,
 }
 
 /// Derives from [`Subscriptions::prefixes_by_connection`].
@@ -138,7 +145,20 @@ impl Subscriptions {
     fn insert_subscription(&mut self, key: ConnectionKey, prefix: &OwnedPrefix) {
         if self.prefixes_by_connection.entry(key).or_default().insert(prefix.clone()) {
             self.index.insert_subscription(key, prefix);
+            self.record_change(key);
         }
+    }
+
+    fn record_change(&mut self, key: ConnectionKey) {
+        if let Some(keys) = &mut self.changed_keys {
+            keys.insert(key);
+        }
+    }
+
+    fn remove_connection(&mut self, key: ConnectionKey) {
+        let prefixes = self.prefixes_by_connection.remove(&key).into_iter().flatten();
+        prefixes.for_each(|prefix| self.index.remove_subscription(key, &prefix));
+        self.record_change(key);
     }
 
     fn remove_subscription(&mut self, key: ConnectionKey, prefix: &OwnedPrefix) {
@@ -149,6 +169,7 @@ impl Subscriptions {
         if prefixes.is_empty() {
             self.prefixes_by_connection.remove(&key);
         }
+        self.record_change(key);
     }
 }
 
@@ -162,7 +183,7 @@ impl Sequencer {
     /// Indexes a bounded number of a decoded snapshot's subscriptions, from the connection `first_key` on. Returns the
     /// `first_key` of the next step, unless the index is complete.
     pub fn index_subscriptions(&mut self, first_key: ConnectionKey) -> Option<ConnectionKey> {
-        let Subscriptions { prefixes_by_connection, index } = &mut self.subscriptions;
+        let Subscriptions { prefixes_by_connection, index, .. } = &mut self.subscriptions;
         let max_count = index.subscription_count + STEP_SUBSCRIPTION_COUNT;
         for (&key, prefixes) in prefixes_by_connection.range(first_key..) {
             if index.subscription_count >= max_count {
@@ -238,10 +259,8 @@ impl Sequencer {
 
     /// Removes the subscriptions of the connections in `keys`, none of which gets another request ordered.
     pub(super) fn end_connections(&mut self, keys: RangeInclusive<ConnectionKey>) {
-        let Subscriptions { prefixes_by_connection, index } = &mut self.subscriptions;
-        while let Some((&key, _)) = prefixes_by_connection.range(keys.clone()).next() {
-            let prefixes = prefixes_by_connection.remove(&key).into_iter().flatten();
-            prefixes.for_each(|prefix| index.remove_subscription(key, &prefix));
+        while let Some((&key, _)) = self.subscriptions.prefixes_by_connection.range(keys.clone()).next() {
+            self.subscriptions.remove_connection(key);
         }
         self.announce_changed_prefixes();
         self.record_outcomes(keys);
@@ -256,9 +275,59 @@ impl Sequencer {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
+    use crate::format::dynamic_settings::DynamicSettings;
     use crate::format::host_list::HostList;
-    use crate::format::version::VersionRange;
+    use crate::format::version::{SUPPORTED_VERSIONS, VersionRange};
+    use crate::sequencer::GenerationSettings;
+
+    fn build_sequencer(protocol_version: u8) -> Sequencer {
+        let settings = GenerationSettings::new(DynamicSettings { protocol_version, ..DynamicSettings::default() });
+        Sequencer { settings, ..Sequencer::new(1, 0, HostList::new(&[])) }
+    }
+
+    /// Bug 3011. In the last case, the version is raised during the export.
+    #[test]
+    fn export_has_changing_subscriptions_in_bounded_steps_from_version_9() {
+        for [first_version, last_version] in [[9, 9], [8, 8], [8, 9]] {
+            let (mut sequencer, mut importer) = (build_sequencer(first_version), build_sequencer(first_version));
+            let build_prefix =
+                |number: u64| OwnedPrefix { prefix: format!("{number:0255}"), shard_index: 0, shard_count: 1 };
+            (0..20_000).for_each(|index| {
+                sequencer.subscriptions.insert_subscription((0, index / 100), &build_prefix(index % 150))
+            });
+            sequencer.begin_export();
+            sequencer.settings = build_sequencer(last_version).settings;
+            for index in 0.. {
+                sequencer.end_connections((0, 3 * index)..=(0, 3 * index));
+                sequencer.subscriptions.remove_subscription((0, 1), &build_prefix(index));
+                sequencer.subscriptions.insert_subscription((0, 2), &build_prefix(1000 + index));
+                let (chunks, is_current) = sequencer.continue_export();
+                assert!(chunks.iter().map(Bytes::len).sum::<usize>() < 1 << 20);
+                chunks.iter().for_each(|chunk| importer.import_groups(chunk).unwrap());
+                if is_current {
+                    break;
+                }
+            }
+            let snapshot = sequencer.encode_snapshot();
+            assert_eq!(snapshot.len() < 1 << 10, first_version == 9, "the snapshot has {} bytes", snapshot.len());
+            let decode_snapshot = || Sequencer::decode_snapshot(&snapshot, SUPPORTED_VERSIONS).unwrap();
+            assert_eq!(decode_snapshot().take_groups(&mut build_sequencer(9)).is_err(), first_version == 9);
+            let mut copy = decode_snapshot();
+            _ = std::iter::successors(Some((0, 0)), |&key| copy.index_subscriptions(key)).count();
+            copy.take_groups(&mut importer).unwrap();
+            assert!(copy.subscriptions.prefixes_by_connection == sequencer.subscriptions.prefixes_by_connection);
+            let items = [&mut copy, &mut sequencer].map(|each| {
+                each.end_export();
+                each.effects.items.take_items();
+                each.end_connections((0, 0)..=(0, 150));
+                (each.effects.items.count_items(), each.subscriptions.get_checksum())
+            });
+            assert_eq!(items[0], items[1]);
+        }
+    }
 
     /// Bug 3011.
     #[test]
