@@ -173,7 +173,7 @@ mod tests {
         write_name(&mut body, "region/1");
         write_name(
             &mut body,
-            &Member { connection_id: 1, is_suspended: false, name: "c0@daemon" }.format_direct_address(),
+            Member { connection_id: 1, is_suspended: false, name: "c0@daemon" }.format_direct_address(),
         );
         body.extend([0; 200]);
         write_event(MESSAGE_FRAME, 1, &body, &mut frame);
