@@ -491,7 +491,9 @@ impl Delivery {
             ClusterItem::TailPeers(addresses) => self.tail_peers = addresses,
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::SendDelay { daemon, delay_ms } => {
-                context.output.report_send_delay(&daemon, std::time::Duration::from_millis(delay_ms.into()))
+                let delay = std::time::Duration::from_millis(delay_ms.into());
+                self.groups.prefix_load.record_send_delay(context.now, delay);
+                context.output.report_send_delay(&daemon, delay)
             }
             ClusterItem::PositionSum(_) => {}
             ClusterItem::RoundStart => clients.round_count += 1,

@@ -18,6 +18,10 @@ const SAMPLE_BYTES: usize = 128 << 10;
 const SAMPLE_DELIVERY_COUNT: usize = 128 << 10;
 /// The senders of a dense group are slowed for its members. That also covers up to this many subscribers for each.
 const MAX_SUBSCRIBERS_PER_MEMBER: usize = 8;
+/// A host whose copies normally take two thirds of its time needs this multiple of a delay to catch up.
+const CATCH_UP_FACTOR: u32 = 2;
+/// From this multiple of a stream's bytes, the copies for dense subscribers take more time than receiving it.
+const MIN_COPY_FACTOR: usize = 8;
 const EXCEEDED_LIMIT: &str = "the rate at which this host can receive the messages of its prefixes";
 
 /// Whether prefix subscribers cause the work of a message with `recipient_count` local recipients, of which at most
@@ -38,6 +42,9 @@ pub(super) struct PrefixLoad {
     /// The part of the present delivery backlog in which the prefixes were dominant, up to `polled_at`.
     backlog_time: Duration,
     polled_at: Time,
+    /// The longest recent delay that an origin has reported, and until when its burst is expected.
+    send_delay: Duration,
+    burst_end: Time,
     /// Present while the stream falls behind, or `backlog_time` exceeds its limit.
     sample: Option<Sample>,
     pub evicted_at: Option<Time>,
@@ -53,6 +60,8 @@ struct Sample {
     delivery_count: usize,
     /// The part of that in messages with dense subscribers.
     dense_delivery_count: usize,
+    /// The part of `bytes_by_client` in those messages.
+    dense_bytes_by_client: BTreeMap<ClientKey, usize>,
 }
 
 impl Sample {
@@ -60,8 +69,20 @@ impl Sample {
         self.total_bytes += byte_count;
         self.delivered_bytes += if subscribers.is_empty() { 0 } else { byte_count };
         self.delivery_count += subscribers.len();
-        self.dense_delivery_count += if subscribers.len() >= DENSE_MEMBER_COUNT { subscribers.len() } else { 0 };
-        subscribers.iter().for_each(|&client| *self.bytes_by_client.entry(client).or_default() += byte_count);
+        let add_bytes = |counts: &mut BTreeMap<_, usize>| {
+            subscribers.iter().for_each(|&client| *counts.entry(client).or_default() += byte_count)
+        };
+        add_bytes(&mut self.bytes_by_client);
+        if subscribers.len() >= DENSE_MEMBER_COUNT {
+            self.dense_delivery_count += subscribers.len();
+            add_bytes(&mut self.dense_bytes_by_client);
+        }
+    }
+
+    /// Returns the bytes of the clients that can have caused the overload: only dense ones, if their copies far exceed the stream.
+    fn into_candidates(self) -> BTreeMap<ClientKey, usize> {
+        let copy_bytes: usize = self.dense_bytes_by_client.values().sum();
+        if copy_bytes >= MIN_COPY_FACTOR * self.total_bytes { self.dense_bytes_by_client } else { self.bytes_by_client }
     }
 
     fn is_complete(&self) -> bool {
@@ -95,12 +116,20 @@ impl PrefixLoad {
         self.sample.is_some()
     }
 
+    /// An origin's next messages have waited for `delay`, so they arrive as a burst.
+    pub fn record_send_delay(&mut self, now: Time, delay: Duration) {
+        (self.send_delay, self.burst_end) = (self.send_delay.max(delay), self.burst_end.max(now + delay));
+    }
+
     /// Follows each poll. A pause of the process counts like one interval.
     #[inline]
     pub fn record_backlog(&mut self, context: &Context, has_backlog: bool) {
         let elapsed_time = context.now - std::mem::replace(&mut self.polled_at, context.now);
         if !has_backlog {
             self.backlog_time = Duration::ZERO;
+            if context.now >= self.burst_end {
+                self.send_delay = Duration::ZERO;
+            }
         } else if self.is_dominant() {
             self.backlog_time += elapsed_time.min(context.get_duration(Timeouts::LAG_SAMPLE_INTERVAL));
         }
@@ -128,14 +157,18 @@ impl PrefixLoad {
     /// or that their copies have caused a long backlog. A short burst can do that, and a ring member gets no such report.
     #[inline]
     pub fn evict_subscribers(&mut self, context: &mut Context, is_falling_behind: bool) {
-        let is_backlog_long = || self.backlog_time > context.get_duration(Timeouts::MAX_PREFIX_BACKLOG_TIME);
+        let is_backlog_long = || {
+            self.backlog_time
+                > context.get_duration(Timeouts::MAX_PREFIX_BACKLOG_TIME) + CATCH_UP_FACTOR * self.send_delay
+        };
         if !self.is_dominant() || !(is_falling_behind || is_backlog_long()) {
             self.sample = None;
         } else if self.sample.get_or_insert_default().is_complete()
             && let Some(sample) = self.sample.take().filter(|sample| sample.shows_overload(is_falling_behind))
         {
-            let max_bytes = sample.bytes_by_client.values().copied().max().unwrap_or(0);
-            let evicted = sample.bytes_by_client.into_iter().filter(|&(_, byte_count)| 2 * byte_count >= max_bytes);
+            let bytes_by_client = sample.into_candidates();
+            let max_bytes = bytes_by_client.values().copied().max().unwrap_or(0);
+            let evicted = bytes_by_client.into_iter().filter(|&(_, byte_count)| 2 * byte_count >= max_bytes);
             evicted.for_each(|(client, _)| context.output.evict_subscriber(client, EXCEEDED_LIMIT));
             (self.evicted_at, self.backlog_time) = (Some(context.now), Duration::ZERO);
         }
@@ -158,7 +191,11 @@ mod tests {
 
     /// Delivers messages to client 0 by its address, and to the next `subscriber_count` clients by a prefix. The daemon has
     /// a backlog for each of `backlog_times_ms`, and gets no report of its upstream. Returns the evicted clients.
-    fn list_evicted_clients(subscriber_count: usize, backlog_times_ms: &[u64]) -> BTreeSet<ClientKey> {
+    fn list_evicted_clients(
+        subscriber_count: usize,
+        send_delay_ms: u64,
+        backlog_times_ms: &[u64],
+    ) -> BTreeSet<ClientKey> {
         let (mut environment, mut clients, mut groups) =
             (Environment::default(), ClientTable::new(1, 1), Groups::default());
         for client in 0..=subscriber_count {
@@ -167,6 +204,7 @@ mod tests {
             let prefix = if client == 0 { "other/" } else { "region/" };
             groups.add_subscription(&clients, connection_id, &Prefix { prefix, shard_index: 0, shard_count: 1 }.into());
         }
+        groups.prefix_load.record_send_delay(environment.now, Duration::from_millis(send_delay_ms));
         let (mut body, mut frame) = (Vec::new(), Vec::new());
         Member { connection_id: 0, is_suspended: false, name: "sender@other" }.write(&mut body);
         body.extend([0, 2]);
@@ -194,13 +232,32 @@ mod tests {
     /// Bug 3006.
     #[test]
     fn long_backlog_evicts_dense_subscribers_but_no_other_recipient_of_their_messages() {
-        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, &[1200]), BTreeSet::from_iter(1..=DENSE_MEMBER_COUNT));
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, 0, &[1200]), BTreeSet::from_iter(1..=DENSE_MEMBER_COUNT));
+    }
+
+    /// Bug 4924.
+    #[test]
+    fn subscriber_of_another_prefix_is_a_candidate_only_if_dense_copies_do_not_dominate() {
+        for (other_bytes, is_candidate) in [(1000, false), (100_000, true)] {
+            let mut sample = Sample::default();
+            sample.add_message(&Vec::from_iter(1..=500), 200);
+            sample.add_message(&[0], other_bytes);
+            assert_eq!(sample.into_candidates().contains_key(&0), is_candidate, "other_bytes = {other_bytes}");
+        }
+    }
+
+    /// Bug 4920.
+    #[test]
+    fn reported_delay_extends_the_limit_of_only_its_own_backlog() {
+        let count_evictions = |times_ms: &[u64]| list_evicted_clients(DENSE_MEMBER_COUNT, 1000, times_ms).len();
+        assert_eq!([count_evictions(&[2800]), count_evictions(&[100, 2800])], [0, 0]);
+        assert_eq!([count_evictions(&[3200]), count_evictions(&[2800, 1200])], [DENSE_MEMBER_COUNT; 2]);
     }
 
     #[test]
     fn few_subscribers_or_short_backlogs_cause_no_eviction() {
-        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT - 1, &[2000]), BTreeSet::new());
-        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, &[900; 3]), BTreeSet::new());
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT - 1, 0, &[2000]), BTreeSet::new());
+        assert_eq!(list_evicted_clients(DENSE_MEMBER_COUNT, 0, &[900; 3]), BTreeSet::new());
     }
 
     /// The client can close afterwards, and the caller must get no key of a closed connection.
