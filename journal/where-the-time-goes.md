@@ -335,3 +335,7 @@ On these hosts, the typical agreed message takes 2.8 times the limit, and a safe
 2. **A follower still has only 0.7 idle cores.** [Its traffic](follower-traffic.md) has no avoidable part, and more replicas gained nothing.
 3. **Joins and replays use those cores.** After a zone's restart, two thirds of the followers serve them, and the refill is [slow](bug-2261-restart-of-a-zone.md#what-remains).
 4. **Members are exchanged for their scores.** That occurred in 4 of the 8 runs of the new builds without a daemon's fault, and in none of the 4 of 19671fec. Each such run had over 110 cores of steal time. It was not traced, and can be a regression.
+
+## After the fixes of the history and the readers
+
+**Question.** Replicas now move segments and copy a crashed holder's history, which only 400 hosts with a full history can put under the real load. Do those cost latency or a resumption? Does the fix of [4860](bug-4860-steal-time-exchanges-members.md) end the exchanges of members, and what does 19671fec need for `resuming-quarter.toml` on the same hosts?
