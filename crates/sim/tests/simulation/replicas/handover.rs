@@ -281,7 +281,7 @@ fn restart_during_catch_up(
 fn stop_of_all_eligible_hosts_waits_for_a_suspended_recipient() {
     let backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 2000);
     let hosts = Vec::from_iter((0..REPLICA_COUNT).chain(backlog.cluster.leaves[1..4].to_vec()));
-    restart_during_catch_up(backlog, &hosts, 3 * SECOND, std::time::Duration::ZERO);
+    restart_during_catch_up(backlog, &hosts, 3 * SECOND, 10 * SECOND);
 }
 
 #[test]
