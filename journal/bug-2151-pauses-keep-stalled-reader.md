@@ -7,7 +7,7 @@
 **Attempt.** A pause counted as a wait if the reader took nothing from before it until 0.5 s after it. In the property test, that disconnected none of 3,000 faster readers.
 But the reader is often paused together with its daemon, as in a virtual machine or under CPU starvation. In that model it disconnected 1 of 3,000, and the present rule none. A false disconnect is worse than a late one, so it was not kept.
 
-**Fix.** With [excused bytes](excused-bytes.md), a reader that has read nothing since a burst has 5 s of the daemon's running time, however long the delay was.
-One that stalls after a read has the delay and the pauses before that read.
+**Second attempt.** With [excused bytes](excused-bytes.md), a reader that has read nothing since a burst had 5 s of the daemon's running time, however long the delay was.
+That disconnected a reader that takes batches ([4922](bug-4922-batch-reader-evicted-after-pause.md)), so [the allowed lag applies again](allowed-lag-and-excused-bytes.md), and the bug is open.
 
-**Test.** `stalled_reader_is_evicted_within_three_long_pauses_of_its_daemon` was an expected failure, and passes.
+**Test.** `stalled_reader_is_evicted_within_three_long_pauses_of_its_daemon` is an expected failure.

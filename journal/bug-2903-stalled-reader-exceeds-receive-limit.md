@@ -6,6 +6,7 @@
 
 **Cause.** Any daemon's change of state added 5 s to every reader's allowed lag, whatever it had delayed. It is the limit that [2201](bug-2201-limit-does-not-bound-a-stalled-reader.md) had left.
 
-**Fix.** The rule [excuses bytes](excused-bytes.md) instead of a time. That file has the attempts and the costs.
+**Fix.** A reader that has taken nothing since a delay exceeds its limit only by the delayed events.
+[Excusing only bytes](excused-bytes.md) for all readers lost messages, and [was partly undone](allowed-lag-and-excused-bytes.md). So two cases stay open: a reader that stalls after a read, and [4890](bug-4890-removal-excuses-undelayed-events.md).
 
-**Tests.** `delay_without_a_burst_adds_nothing_to_the_backlog_of_a_stalled_reader` and `burst_adds_only_its_size_*` fail without the fix, with 50 MB and over 100 MB. `tests/open_bugs/fixed_2903_stalled_reader_exceeds_receive_limit.py` has real daemons.
+**Tests.** `delay_without_a_burst_adds_nothing_to_the_backlog_of_a_stalled_reader` fails without the fix, with 50 MB. `burst_adds_only_its_size_*` is an expected failure. `tests/open_bugs/fixed_2903_stalled_reader_exceeds_receive_limit.py` has real daemons.

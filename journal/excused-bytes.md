@@ -1,5 +1,7 @@
 # Excused bytes
 
+Alone, they disconnected fast readers, so [the allowed lag applies too](allowed-lag-and-excused-bytes.md). That outdates the times and the first cost below.
+
 **Problem.** The [rule for slow readers](slow-reader-rule.md) excused a time: the highest delay, the daemon's pauses, and 5 s after any daemon's change of state.
 That time applied whether or not a burst had arrived, and it switched the byte limit off. So a stalled reader held 50 MB at a limit of 8 MiB ([2903](bug-2903-stalled-reader-exceeds-receive-limit.md)).
 It also replaced the limit instead of adding to it, so a reader that had hidden a backlog in its library had no reserve left ([2152](bug-2152-read-ahead-hides-fast-reader.md)).

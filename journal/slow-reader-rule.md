@@ -1,6 +1,6 @@
 # One rule for slow readers
 
-[Excused bytes](excused-bytes.md) have since replaced the allowed lag beyond 1 s. The inputs below remain.
+[Excused bytes](excused-bytes.md) have since been [added to this rule](allowed-lag-and-excused-bytes.md).
 
 ## Problem
 

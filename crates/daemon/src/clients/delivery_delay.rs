@@ -17,8 +17,8 @@ use super::reader_lag::{DeliveryClock, MIN_ALLOWED_LAG};
 const MAX_RESEND_TIME: Duration = Duration::from_secs(5);
 /// While the deliveries have this delay, the daemon prefers shared frames.
 const MIN_SHARING_DELAY: Duration = Duration::from_millis(250);
-/// It also does for this time after a daemon's change of state, which causes a view in each group of its clients at once.
-const STATE_VIEW_SHARING_TIME: Duration = Duration::from_secs(5);
+/// A daemon's change of state causes a view in each group of its clients at once. It extends the allowed lag by this time.
+const STATE_VIEW_DELAY: Duration = Duration::from_secs(5);
 /// An iteration that starts later than this after its deadline shows a pause of the process.
 pub const MAX_ITERATION_DELAY: Duration = Duration::from_millis(10);
 
@@ -35,6 +35,7 @@ pub struct DeliveryDelay {
     stream_delay_end: Time,
     origin_delay_end: Time,
     state_change_delay_end: Time,
+    view_delay_end: Time,
     sharing_end: Time,
 }
 
@@ -50,6 +51,7 @@ impl DeliveryDelay {
             stream_delay_end: now,
             origin_delay_end: now,
             state_change_delay_end: now,
+            view_delay_end: now,
             sharing_end: now,
         }
     }
@@ -62,7 +64,7 @@ impl DeliveryDelay {
     /// Whether many readers can have the same backlog of a recent burst.
     #[inline]
     pub fn has_recent_burst(&self) -> bool {
-        self.updated_at < self.sharing_end
+        self.updated_at < self.sharing_end.max(self.view_delay_end)
     }
 
     fn update_delay(&mut self) {
@@ -70,9 +72,9 @@ impl DeliveryDelay {
         self.max_lag = self.max_lag.max(now - self.current_at);
         self.stream_delay_end = self.stream_delay_end.max(now + (now - self.current_at));
         self.origin_delay_end = self.origin_delay_end.max(now + self.max_origin_delay);
-        self.clock.delay = (self.stream_delay_end - now)
-            + (self.origin_delay_end - now)
-            + (self.state_change_delay_end - now).min(MIN_ALLOWED_LAG);
+        let state_change_delay = (self.state_change_delay_end - now).min(MIN_ALLOWED_LAG);
+        self.clock.delay = (self.stream_delay_end - now) + (self.origin_delay_end - now) + state_change_delay;
+        self.clock.extra_lag = (self.view_delay_end - now).saturating_sub(state_change_delay);
         self.sharing_end = self.sharing_end.max(now + self.clock.delay.saturating_sub(MIN_SHARING_DELAY));
     }
 
@@ -128,7 +130,7 @@ impl ClientServer {
         if matches!(event, Event::Suspension { .. } | Event::Resumption { .. } | Event::Removal { .. }) {
             let duration = if matches!(event, Event::Removal { .. }) { MAX_RESEND_TIME } else { MIN_ALLOWED_LAG };
             delay.state_change_delay_end = delay.state_change_delay_end.max(delay.updated_at + duration);
-            delay.sharing_end = delay.sharing_end.max(delay.updated_at + STATE_VIEW_SHARING_TIME);
+            delay.view_delay_end = delay.updated_at + STATE_VIEW_DELAY;
         }
         match event {
             // A daemon is resumed only once its stream is current, so the burst has ended.

@@ -10,12 +10,17 @@
 //! follow its first events, so the disconnect waits until the reader's next read.
 //!
 //! A reader that takes nothing has its excuse only until its stall timeout.
+//!
+//! None of that disconnects a reader within its [`AllowedLag`], unless it has taken nothing and its undelayed events alone exceed
+//! its limit. They would do so without the delay too.
 
 use std::time::Duration;
 
+use allowed_lag::AllowedLag;
 use excused_bytes::ExcusedBytes;
 pub use excused_bytes::ViewCredit;
 
+mod allowed_lag;
 mod excused_bytes;
 
 /// It also covers the delays that are too short for a report, and the time that a report can follow its first events.
@@ -38,6 +43,8 @@ pub struct DeliveryClock {
     pub paused_time: Duration,
     /// How long the events that arrive now can have been delayed.
     pub delay: Duration,
+    /// What a daemon's change of state adds to the allowed lag besides `delay`.
+    pub extra_lag: Duration,
     /// Near the receive budget, short queues cause the backlog of a reader that polls, so none overflows.
     pub has_short_queues: bool,
 }
@@ -73,14 +80,20 @@ impl Backlog {
 #[derive(Clone, Copy, Debug, Default)]
 struct Checkpoint {
     offset: u64,
+    /// The `paused_time` at which it was set.
+    paused_time: Duration,
     wait: Duration,
 }
 
 impl Checkpoint {
+    fn new(clock: DeliveryClock) -> Self {
+        Self { paused_time: clock.paused_time, ..Self::default() }
+    }
+
     /// Adds `wait`, or moves to `next_offset` if `taken_bytes` has reached this one.
-    fn update_wait(&mut self, taken_bytes: u64, wait: Duration, next_offset: u64) {
+    fn update_wait(&mut self, taken_bytes: u64, wait: Duration, next_offset: u64, clock: DeliveryClock) {
         if taken_bytes >= self.offset {
-            *self = Self { offset: next_offset, wait: Duration::ZERO };
+            *self = Self { offset: next_offset, ..Self::new(clock) };
         } else {
             self.wait += wait;
         }
@@ -114,6 +127,7 @@ impl ReadRate {
 /// What the rule retains of one reader between two checks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReaderLag {
+    allowed_lag: AllowedLag,
     excused: ExcusedBytes,
     read_rate: ReadRate,
     /// It shows whether the reader keeps up.
@@ -125,6 +139,8 @@ pub struct ReaderLag {
     /// The `delivered_bytes` at which the excuse last ended, and whether the reader has read since then.
     initial_offset: u64,
     has_read: bool,
+    /// The total of the delayed bytes before `initial_offset`.
+    initial_burst_bytes: u64,
     /// Whether the clock has had that value since then.
     has_short_queues: bool,
     /// A later pause delays only later events, so a stalled reader gains nothing from it.
@@ -143,7 +159,14 @@ pub struct SlowReader;
 impl ReaderLag {
     pub fn new(clock: DeliveryClock) -> Self {
         let read_rate = ReadRate { sampled_at: clock.running_time, ..ReadRate::default() };
-        Self { excused: ExcusedBytes::new(clock), read_rate, checked_at: clock.running_time, ..Self::default() }
+        Self {
+            allowed_lag: AllowedLag::new(clock),
+            checkpoint: Checkpoint::new(clock),
+            excused: ExcusedBytes::new(clock),
+            read_rate,
+            checked_at: clock.running_time,
+            ..Self::default()
+        }
     }
 
     /// Returns the credit that remains after a check. It ends once the reader has kept up.
@@ -151,9 +174,16 @@ impl ReaderLag {
         self.excused.credit
     }
 
+    /// Whether the reader has taken nothing, and the undelayed events of `backlog` exceed its limit.
+    fn has_stalled_above_limit(&self, backlog: &Backlog) -> bool {
+        let delayed_bytes = self.excused.count_burst_bytes(backlog).saturating_sub(self.initial_burst_bytes);
+        !self.has_read && backlog.unread_bytes > backlog.limit_bytes + backlog.credit.byte_count + delayed_bytes
+    }
+
     /// Whether `backlog` has overflowed in the present stall.
     fn has_overflowed(&self, backlog: &Backlog, excused_bytes: u64) -> bool {
-        if self.stall_time < MIN_STALL_TIME || self.has_short_queues {
+        let is_explained = self.allowed_lag.is_extended(self.checkpoint) && !self.has_stalled_above_limit(backlog);
+        if self.stall_time < MIN_STALL_TIME || self.has_short_queues || is_explained {
             return false;
         }
         // What exceeds the usual traffic of the stall can be the burst of an unreported delay.
@@ -187,6 +217,8 @@ pub fn check_reader_lag(lag: &mut ReaderLag, clock: DeliveryClock, backlog: Back
     let has_taken = taken_bytes > previous.get_taken_bytes();
     let has_consumed = backlog.consumed_bytes > previous.consumed_bytes;
 
+    let previous_burst_bytes = lag.excused.count_burst_bytes(&previous);
+    lag.allowed_lag.update_duration(clock, &backlog, lag.checkpoint, wait);
     lag.excused.record_bursts(clock, &previous, &backlog);
     let excused_bytes = lag.excused.get_byte_count(clock, &backlog);
     lag.stall_time += wait;
@@ -211,17 +243,20 @@ pub fn check_reader_lag(lag: &mut ReaderLag, clock: DeliveryClock, backlog: Back
         if clock.running_time - lag.excused.extended_at > read_ahead_time {
             lag.excused.forget_bursts(clock, &backlog);
             (lag.initial_offset, lag.has_read) = (previous.delivered_bytes.max(taken_bytes), false);
+            lag.initial_burst_bytes = previous_burst_bytes;
             lag.has_short_queues = clock.has_short_queues;
         }
     }
-    lag.checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes);
-    lag.excused_checkpoint.update_wait(taken_bytes + excused_bytes, wait, backlog.delivered_bytes);
+    lag.checkpoint.update_wait(taken_bytes, wait, backlog.delivered_bytes, clock);
+    lag.excused_checkpoint.update_wait(taken_bytes + excused_bytes, wait, backlog.delivered_bytes, clock);
     if lag.checkpoint.wait > MIN_ALLOWED_LAG / 2 {
         lag.lagged_at = clock.running_time;
     }
     let is_slow =
         backlog.unread_bytes > backlog.limit_bytes + excused_bytes && lag.excused_checkpoint.wait > MIN_ALLOWED_LAG;
-    if is_slow || lag.has_exceeded_stall_timeout() { Err(SlowReader) } else { Ok(()) }
+    let has_no_allowance =
+        lag.allowed_lag.is_exceeded(lag.checkpoint, lag.has_read) || lag.has_stalled_above_limit(&backlog);
+    if has_no_allowance && (is_slow || lag.has_exceeded_stall_timeout()) { Err(SlowReader) } else { Ok(()) }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Interleavings that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
 
+mod allowed_lag;
 mod backlog_file;
 mod excused_bytes;
 mod fixture;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::{Backlog, DeliveryClock, MIN_ALLOWED_LAG};
 
 /// A shorter delay excuses no events that precede its report. A busy host pauses its daemon for that long.
-const MIN_EXPLAINING_DELAY: Duration = Duration::from_millis(100);
+pub const MIN_EXPLAINING_DELAY: Duration = Duration::from_millis(100);
 
 /// The window advances in steps of this fraction of its length, and exceeds that length by up to one step.
 const WINDOW_STEP_COUNT: usize = 4;
@@ -22,7 +22,7 @@ const WINDOW_STEP_COUNT: usize = 4;
 /// no longer for a view than its groups need for as many bytes, or for one event. So each view counts with one later event.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ViewCredit {
-    view_count: u64,
+    pub(super) view_count: u64,
     paired_event_count: u64,
     pub(super) byte_count: u64,
     /// Whether there was a view with any cause.
@@ -83,7 +83,7 @@ impl ExcusedBytes {
         Self { step_started_at: clock.running_time, pause_baseline, ..Self::default() }
     }
 
-    fn count_burst_bytes(&self, backlog: &Backlog) -> u64 {
+    pub fn count_burst_bytes(&self, backlog: &Backlog) -> u64 {
         backlog.burst_bytes + self.late_reported_bytes
     }
 

@@ -7,6 +7,7 @@ use super::*;
 const STEP: Duration = Duration::from_millis(10);
 const STEPS_PER_SECOND: u64 = 100;
 const GROUP_BYTES_PER_STEP: u64 = 1000;
+const LARGE_EVENT_BYTES: u64 = 50_000;
 const SEED_COUNT: u64 = 1000;
 
 /// A recurring period of `length` steps at the end of each `interval`.
@@ -76,6 +77,8 @@ impl Stream {
 #[derive(Debug)]
 struct Scenario {
     views: Views,
+    /// The events of these steps have `LARGE_EVENT_BYTES`, and take the reader no longer than the others.
+    large_event_steps: std::ops::Range<u64>,
     limit_bytes: u64,
     reader_bytes_per_step: u64,
     /// The events of an outage arrive at its end.
@@ -97,6 +100,7 @@ impl Scenario {
         let limit_bytes = 10_000 << random.u32(..8);
         Self {
             views: Views::default(),
+            large_event_steps: 0..0,
             limit_bytes,
             reader_bytes_per_step: GROUP_BYTES_PER_STEP * random.u64(reader_percent) / 100,
             outages: Recurrence::draw_recurrence(random, 0.9),
@@ -147,9 +151,11 @@ impl Scenario {
                             credit.record_event(self.views.view_bytes, true);
                         }
                     }
-                    stream.push_event(GROUP_BYTES_PER_STEP, GROUP_BYTES_PER_STEP);
-                    credit.record_event(GROUP_BYTES_PER_STEP, false);
-                    burst_bytes += if delay_end.max(view_delay_end) > step { GROUP_BYTES_PER_STEP } else { 0 };
+                    let is_large = self.large_event_steps.contains(&delivered_steps);
+                    let event_bytes = if is_large { LARGE_EVENT_BYTES } else { GROUP_BYTES_PER_STEP };
+                    stream.push_event(event_bytes, GROUP_BYTES_PER_STEP);
+                    credit.record_event(event_bytes, false);
+                    burst_bytes += if delay_end.max(view_delay_end) > step { event_bytes } else { 0 };
                     delivered_steps += 1;
                 }
             }
@@ -235,6 +241,18 @@ fn faster_reader_is_never_disconnected() {
     for seed in 0..SEED_COUNT {
         let scenario = Scenario::draw_scenario(seed, 105..=200);
         assert_eq!(scenario.run_until_disconnect(300 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
+    }
+}
+
+/// Bug 4923.
+#[test]
+fn faster_reader_is_never_disconnected_when_its_events_grow() {
+    for seed in 0..SEED_COUNT {
+        let random = &mut fastrand::Rng::with_seed(!seed);
+        let first_step = random.u64(..60 * STEPS_PER_SECOND);
+        let large_event_steps = first_step..first_step + random.u64(..10 * STEPS_PER_SECOND);
+        let scenario = Scenario { large_event_steps, ..Scenario::draw_scenario(seed, 105..=200) };
+        assert_eq!(scenario.run_until_disconnect(120 * STEPS_PER_SECOND), None, "seed = {seed}, {scenario:?}");
     }
 }
 
