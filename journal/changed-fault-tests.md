@@ -248,6 +248,23 @@ A model that wrote none of the changes read the diff of all tests, the checker, 
 
 Three later changes were read by somebody who did not write them. A ring loss at version 8 requires agreement only after the loss of a minority: those runs are new, and the guarantees promise no more at that version. The reload episode restores only the timeouts, which changes no run at version 9. The drain beyond a survivor's history was an expected failure, and now requires every message.
 
+## The record check
+
+A model that had not written the [record check](record-check.md) reviewed its earlier changes. The last four rows are that model's own, and have had no review.
+
+| Rule | Change | Result |
+| --- | --- | --- |
+| `delivery_time` counts from the send | A resent message, or one behind its sender's replay, counted from the end of that replay | **Weaker, and restored:** a stalled replay excused any delay, and `replay_time` skips slow readers. It now counts from the opening of the submitting connection |
+| `host_replacement_during_partition` allows no notice | It allows one on the isolated daemon once the partition has lasted `removal_timeout` | Required: the guarantees give that notice, and every other scenario has the rule. The run no longer shows that bug 1634 prolongs the adoption |
+| `notice_time` is 13 s for every notice | 17.38 s for `no_quorum` if the client lacks a safe message that was in flight, or is replaying | Required: a tail may add 6 s to a removal's bound of 11.38 s. Every other client keeps 13 s |
+| An own leave view needs an own join view | A resuming connection may get one without, in its replay | Required by the fix of 3107. It needs an unanswered leave, and precedes the live events, and both now have a corruption. **Weaker:** its position is not compared with the original leave's, so an early one could hide the messages in between |
+| `get_last_cursor` is the last position before the tail marker | It is that of the last message of the tail | As strict: one exact value, which the guarantees call no valid cursor |
+| One build with default settings | Options for two builds and for further settings | As strict |
+| `slow_reader` bounds the unread bytes by the limit | An excess within the documented burst is printed as bug 4890 | The same limit, but that excess no longer fails the run |
+| A notice precedes the end of its scenario | That of a lost generation has 6 s more | Required by the tail |
+| Notices, exit statuses and waits for a payload | See the [table](record-check.md) | Required. The `slow_reader` of a replay at one daemon's stop is documented only in [Daemon details](../docs/internals/daemon.md#stops) |
+| The self-test has nine scenarios on 20 daemons, and 78 corruptions | Six on 10 daemons, and over 90. Some corruptions select other records | Stricter: a known bug's report is no detection, and several corruptions must name their own record |
+
 ## External scripts that fail their set-up
 
 The product no longer reaches the state that these four prepare, so they check nothing. These tests of the project cover their bugs.
