@@ -154,6 +154,8 @@ impl History {
         if store.backfill.is_some_and(|backfill| backfill.is_pending(context)) {
             sources.push(context.config.address);
         }
+        // This daemon's own inventory is not serialized, and must not be the only one that states its limits.
+        let has_limits = context.config.settings.protocol_version >= SPREAD_READ_VERSION;
         Box::new(Inventory {
             spans: store.list_spans(),
             expired_position: store.expired_position,
@@ -165,7 +167,7 @@ impl History {
             details: InventoryDetails {
                 domain_digest: environment.compute_domain_digest(),
                 reach: store.measure_limited_reach(context),
-                expiry: Some(store.describe_expiry(context)),
+                expiry: has_limits.then(|| store.describe_expiry(context)),
                 last_resort_bytes: free_bytes.filter(|_| is_excluded),
             },
         })

@@ -42,8 +42,18 @@ fn replay_waits_for_holders_after_the_exit_of_a_short_history() {
 /// With equal limits, the expiry explains the start of the history, so the replay needs no answer from a silent daemon.
 #[test]
 fn replay_from_the_oldest_position_does_not_wait_for_one_silent_daemon() {
+    assert_no_wait_for_one_silent_daemon(9);
+}
+
+/// Bug 4903. The reader is a leaf, which has discarded nothing.
+#[test]
+fn replay_from_the_oldest_position_does_not_wait_for_one_silent_daemon_at_version_8() {
+    assert_no_wait_for_one_silent_daemon(8);
+}
+
+fn assert_no_wait_for_one_silent_daemon(protocol_version: u8) {
     let mut parameters = build_follower_parameters();
-    parameters.tuning.history_duration = 4 * SECOND;
+    (parameters.settings.protocol_version, parameters.tuning.history_duration) = (protocol_version, 4 * SECOND);
     let mut cluster = HistoryCluster::start_default(parameters);
     cluster.simulation.run_for(5 * SECOND);
     let leaf = cluster.list_hosts(Role::Leaf)[0];
