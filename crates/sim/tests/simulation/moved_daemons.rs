@@ -65,6 +65,21 @@ fn daemon_that_returns_after_an_earlier_move_revives_no_generation() {
     check_return(9, true, false);
 }
 
+/// Bug 4950. Host 3 has the only record, and host 4 stays down.
+#[test]
+fn restarts_of_a_further_host_do_not_postpone_a_founding() {
+    let mut simulation = Simulation::form_cluster(build_parameters(5));
+    simulation.run_for(SECOND);
+    simulation.cluster.inject_fault(Fault::PowerLoss(vec![4]));
+    simulation.cluster.reboot_hosts(&[0, 1, 2]);
+    for _ in 0..3 {
+        simulation.cluster.restart_daemons(&[3]);
+        simulation.run_for(simulation.cluster.parameters.settings.removal_timeout / 2);
+    }
+    assert_eq!(simulation.cluster.get_status(0).state, State::Active);
+    simulation.finish_run();
+}
+
 /// The sequencer of that version does not compare the two records.
 #[test]
 #[should_panic(expected = "P10.1")]

@@ -37,7 +37,7 @@ impl Discovery {
         let votes = self.founding_votes.iter().flatten().filter(|vote| is_recent(context, Some(vote.received_at)));
         let states = votes.map(|vote| vote.voter_state).chain([own_state]);
         states.clone().any(|state| state.has_record)
-            && states.clone().any(|state| state.is_recently_started)
+            && !hosts.is_majority(states.clone().filter(|state| !state.is_recently_started).count())
             && !hosts.is_majority(states.filter(|state| !state.may_have_moved).count())
     }
 }
