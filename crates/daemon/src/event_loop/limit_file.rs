@@ -67,7 +67,10 @@ impl LimitFile {
         let mut path = socket_path.to_owned();
         path.as_mut_os_string().push(format!(".{extension}"));
         let mut stored_limit = read_limit(&path);
-        if is_own_file(&copy_path) {
+        // The copy is written last, so a later file is from a process of 0.3.0, which has not updated the copy.
+        let read_write_time = |path: &Path| path.metadata().and_then(|metadata| metadata.modified()).ok();
+        if is_own_file(&copy_path) && (stored_limit.is_zero() || read_write_time(&copy_path) >= read_write_time(&path))
+        {
             stored_limit = stored_limit.max(read_limit(&copy_path));
         }
         if now - Time(0) < DEFAULT_EXPIRY_UPTIME {
@@ -197,6 +200,17 @@ pub(super) mod tests {
         host.open_file(LATE_TIME).store_limit(2 * DEFAULT_LIMIT);
         let other_host = Host { copy_directory: host.copy_directory, ..Host::new() };
         assert_eq!(other_host.open_file(LATE_TIME).get_limit(), Duration::ZERO);
+    }
+
+    /// Bug 4955.
+    #[test]
+    fn copy_from_before_a_rollback_is_ignored() {
+        let host = Host::new();
+        let mut file = host.open_file(LATE_TIME);
+        file.store_limit(2 * DEFAULT_LIMIT);
+        File::open(&file.copy_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        fs::write(&file.path, "1000").unwrap();
+        assert_eq!(host.open_file(LATE_TIME).get_limit(), Duration::from_secs(1));
     }
 
     #[test]
