@@ -59,8 +59,7 @@ A file with a `max_lease_ms` of 300 to 899 allowed the old default, and must all
 | WELCOME states the limit | Rejected on paper. A reload could still get a connected candidate denied |
 | **The daemon allows exactly the default, and each founding waits for at least that** | The libraries change only a constant |
 
-**Cost.** A failover takes 0.9 s instead of 0.3 s, unless the leader exits or leaves. A daemon of 0.3.0 with a lower limit denies the new default, so the daemons are upgraded first.
-If all founders are of 0.3.0, their wait omits that minimum. Their wait for a quorum is longer than the default term, unless a cut-off ring still renews it.
+**Cost.** A failover takes 0.9 s instead of 0.3 s, unless the leader exits or leaves. A daemon of 0.3.0 with a lower limit denies the new default, and [so does a cluster at version 8](bug-4956-default-lease-beside-earlier-founders.md).
 
 **Tests.** `test_default_lease_outlasts_a_member_failure_under_load` was the expected failure, and now also has that stall. `test_default_lease_is_allowed_above_the_limit` runs with each library.
 

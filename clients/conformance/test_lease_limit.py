@@ -22,6 +22,13 @@ def test_default_lease_is_allowed_above_the_limit(start_cluster, connect_client)
     assert wait_until(Candidate(connect_client(socket_path, command="open"), ordercast.DEFAULT_LEASE).get_token)
 
 
+def test_default_lease_above_the_limit_is_denied_at_version_8(start_cluster):
+    """Bug 4956. A founder of 0.3.0 would not wait for it."""
+    (socket_path,) = start_cluster(settings="protocol_version = 8", max_lease=0.3).socket_paths
+    with ordercast.ReconnectingConnection(socket_path) as candidate, pytest.raises(ValueError, match="max_lease_ms"):
+        elect_candidate(candidate, ordercast.DEFAULT_LEASE)
+
+
 def check_successor_waits(cluster, lease, restart_majority):
     """The leader's daemon is paused, so only its lease ends the term."""
     with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as leader:

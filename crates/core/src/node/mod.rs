@@ -383,14 +383,22 @@ impl Node {
         self.config.tuning.earlier_max_lease = lease;
     }
 
-    /// Returns the longest lease that the cluster allows. The caller submits no claim or renewal with a longer one, unless
-    /// every daemon's `earlier_max_lease` covers that.
+    /// Returns the longest lease that the cluster allows. See [`Self::is_lease_allowed`].
     ///
     /// There is no limit before the first quorum of a generation: every connection then waits for its tail and its notice,
     /// which discards its requests.
     pub fn get_max_lease(&self) -> Duration {
         let participant = self.lifecycle.get_participant().filter(|participant| participant.delivery.has_seen_quorum);
         participant.map_or(Duration::MAX, |participant| participant.delivery.max_lease)
+    }
+
+    /// The caller submits no other claim or renewal. Its `earlier_max_lease` must be at least the default lease.
+    pub fn is_lease_allowed(&self, lease: Duration) -> bool {
+        /// From this version, every founder waits for the default lease, whatever its `max_lease`.
+        const DEFAULT_LEASE_VERSION: u8 = 9;
+        lease <= self.get_max_lease()
+            || (lease == ordercast_wire::lease::DEFAULT_LEASE
+                && self.config.settings.protocol_version >= DEFAULT_LEASE_VERSION)
     }
 
     /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::NoticeReason;
-use ordercast_wire::lease::{DEFAULT_LEASE, LeaseMessage, RESERVED_TOKEN_COUNT};
+use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
@@ -258,7 +258,7 @@ impl ClientServer {
         }
         let lease_message = access.accepts_raised_claims.then(|| find_lease_message(request)).flatten();
         let result = match lease_message {
-            Some((_, group, message)) if message.lease > node.get_max_lease() && message.lease != DEFAULT_LEASE => {
+            Some((_, group, message)) if !node.is_lease_allowed(message.lease) => {
                 let group = group.to_owned();
                 self.deny_lease(key, group, message.lease, node.get_max_lease())?;
                 self.confirm_refusal(key, node, cost_bytes, true);
