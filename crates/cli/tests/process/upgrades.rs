@@ -178,16 +178,40 @@ fn restart_of_all_daemons_keeps_the_version() {
     assert_eq!(TestCluster::start(1, &[]).query_metrics(0).protocol_version, 9);
 }
 
-/// Bug 4461. A process of 0.3.0 leaves only its generation file.
+/// A process of 0.3.0 leaves its random id in the process file. This one is from another boot, as bug 4954 needs.
+fn write_earlier_process_file(version_path: &std::path::Path) -> std::io::Result<()> {
+    std::fs::write(version_path.with_extension("process"), "1 boot 0 0\n")
+}
+
+/// Bug 4461.
 #[test]
 fn first_restart_with_this_build_keeps_the_version() {
-    assert_eq!(restart_cluster_at_version_8(std::fs::remove_file), 8);
+    assert_eq!(
+        restart_cluster_at_version_8(|path| write_earlier_process_file(&path).and(std::fs::remove_file(path))),
+        8
+    );
 }
 
 /// Bug 4741. A process of 0.3.0 leaves the file of an earlier process, from before the rollback.
 #[test]
 fn version_from_before_a_rollback_is_ignored() {
-    assert_eq!(restart_cluster_at_version_8(|path| std::fs::write(path, "9 1\n")), 8);
+    assert_eq!(
+        restart_cluster_at_version_8(|path| write_earlier_process_file(&path).and(std::fs::write(path, "9\n"))),
+        8
+    );
+}
+
+/// Bug 4953.
+#[test]
+fn daemon_without_hosts_stores_no_version() {
+    let mut cluster = TestCluster::start(1, &[]);
+    cluster.stop_daemon(0);
+    _ = std::fs::remove_file(get_version_path(&cluster, 0));
+    cluster.edit_config(0, |config| config.hosts.clear());
+    cluster.restart_daemon(0).unwrap();
+    cluster.run_command(0, &["wait"], b"");
+    cluster.stop_daemon(0);
+    assert!(!get_version_path(&cluster, 0).exists());
 }
 
 /// Bug 4463: the last poll of a stopped daemon recorded the version that it proposes.
@@ -198,7 +222,7 @@ fn graceful_stops_of_all_daemons_keep_the_highest_version() {
         cluster.run_command(index, &["wait"], b"");
         cluster.stop_daemon(index);
         let version = std::fs::read_to_string(get_version_path(&cluster, index)).unwrap();
-        assert_eq!(version.split(' ').next(), Some("9"), "daemon at index {index}");
+        assert_eq!(version.trim(), "9", "daemon at index {index}");
         cluster.restart_daemon(index).unwrap();
     }
     (0..3).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));

@@ -22,6 +22,8 @@ pub(super) struct ProcessFile {
     _locked_file: Flock<File>,
     /// See [`ordercast_core::Tuning::ended_process_id`].
     pub ended_process_id: Option<u64>,
+    /// The id in the file, even if that is from another boot or a copy.
+    pub previous_id: Option<u64>,
 }
 
 impl ProcessFile {
@@ -49,10 +51,12 @@ impl ProcessFile {
         let suffix = format!(" {boot_id} {} {}\n", metadata.dev(), metadata.ino());
         let mut bytes = Vec::new();
         (&*file).take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
-        let ended_process_id = String::from_utf8_lossy(&bytes).strip_suffix(&suffix).and_then(|id| id.parse().ok());
+        let text = String::from_utf8_lossy(&bytes);
+        let ended_process_id = text.strip_suffix(&suffix).and_then(|id| id.parse().ok());
+        let previous_id = text.split_once(' ').and_then(|(id, _)| id.parse().ok());
         output.set_len(0)?;
         output.write_all(format!("{process_id}{suffix}").as_bytes())?;
-        Ok(Self { _locked_file: file, ended_process_id })
+        Ok(Self { _locked_file: file, ended_process_id, previous_id })
     }
 }
 

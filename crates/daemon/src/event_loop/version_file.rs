@@ -1,49 +1,50 @@
-//! Tells the next process of this daemon the protocol version of its cluster, so that no restart raises that.
+//! Tells the next process of this daemon the protocol version of its cluster, so that no restart changes that.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use ordercast_core::Tuning;
-
 use super::accepted_file::build_state_path;
 use super::lease_file::replace_file;
+use crate::clock::draw_unique_value;
 use crate::config::Config;
 
-/// The state file `SOCKET_PATH.version`, with the version and the id of the process. Every process writes it at its start,
-/// except one of 0.3.0, which leaves only its generation file and its process file.
+/// The lowest bits of the id of each process that keeps the file. A process of 0.3.0 leaves the file as it is, and its id
+/// is random, so it has these bits in one of 65,536 cases.
+const PROCESS_ID_TAG: u16 = 0x0409;
+
+pub(super) fn draw_process_id() -> u64 {
+    draw_unique_value() & !u64::from(u16::MAX) | u64::from(PROCESS_ID_TAG)
+}
+
+/// The state file `SOCKET_PATH.version`.
 pub(super) struct VersionFile {
-    path: PathBuf,
-    process_id: u64,
+    /// `None` for a daemon without `hosts`, whose version says nothing about a later cluster.
+    path: Option<PathBuf>,
     /// See [`ordercast_core::Tuning::last_protocol_version`].
     pub version: u8,
 }
 
-fn read_version_and_id(path: &Path) -> io::Result<Option<(u8, u64)>> {
-    let text = match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result?,
-    };
-    let fields = text.trim().split_once(' ');
-    let values = fields.and_then(|(version, process_id)| version.parse().ok().zip(process_id.parse().ok()));
-    values.map(Some).ok_or_else(|| io::Error::other("expected a version and a process id"))
+fn read_version(path: &Path) -> io::Result<Option<u8>> {
+    match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result?.trim().parse().map(Some).map_err(io::Error::other),
+    }
 }
 
 impl VersionFile {
-    /// `tuning` has what the other state files tell of the previous process.
-    pub fn open(config: &Config, tuning: &Tuning, process_id: u64) -> Self {
-        let (path, versions) = (build_state_path(config, ".version"), tuning.supported_versions);
-        let stored_values = read_version_and_id(&path).unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "cannot read the protocol version of the previous process");
-            None
+    /// `previous_id` is that in the process file, from whichever boot.
+    pub fn open(config: &Config, previous_id: Option<u64>) -> Self {
+        let path = (!config.file.hosts.is_empty()).then(|| build_state_path(config, ".version"));
+        let stored_version = path.as_deref().and_then(|path| {
+            read_version(path).unwrap_or_else(|error| {
+                tracing::warn!(path = %path.display(), %error, "cannot read the protocol version of the previous process");
+                None
+            })
         });
-        let version = match (stored_values, tuning.ended_process_id) {
-            (Some((_, stored_id)), Some(ended_id)) if stored_id != ended_id => versions.min,
-            (Some((version, _)), _) => version,
-            (None, _) if tuning.inherited_presence.is_some() => versions.min,
-            (None, _) => u8::MAX,
-        };
-        let file = Self { path, process_id, version };
-        file.write_version();
+        let mut file = Self { path, version: stored_version.unwrap_or(u8::MAX) };
+        if previous_id.is_some_and(|id| id as u16 != PROCESS_ID_TAG) {
+            file.store_version(config.node.tuning.supported_versions.min);
+        }
         file
     }
 
@@ -56,8 +57,10 @@ impl VersionFile {
 
     #[cold]
     fn write_version(&self) {
-        if let Err(error) = replace_file(&self.path, &format!("{} {}", self.version, self.process_id)) {
-            tracing::warn!(path = %self.path.display(), %error, "cannot store the protocol version for the next process");
+        if let Some(path) = &self.path
+            && let Err(error) = replace_file(path, &self.version.to_string())
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot store the protocol version for the next process");
         }
     }
 }

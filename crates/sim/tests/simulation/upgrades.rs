@@ -257,6 +257,15 @@ fn restarted_majority_keeps_its_version_beside_an_outdated_minority() {
     }
 }
 
+/// Bug 4951. No host has a state file.
+#[test]
+fn one_outdated_file_does_not_lower_the_version_of_the_other_files() {
+    let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+    (0..HOST_COUNT - 1).for_each(|host| propose_next_version(&mut simulation.cluster, host));
+    simulation.start_cluster(HOST_COUNT);
+    wait_for_version(&mut simulation, &Vec::from_iter(0..HOST_COUNT), NEXT_VERSION);
+}
+
 /// Bug 4323. Neither version has a majority of the files.
 #[test]
 fn cold_start_in_the_middle_of_a_raise_founds_a_cluster() {

@@ -93,7 +93,7 @@ pub(crate) struct Discovery {
     first_redirected_at: Time,
     /// The lowest `max_founding_version` of the searching daemons that this one has heard.
     max_founding_version: u8,
-    /// The hosts among those that allow this daemon's last version.
+    /// The hosts among those that allow [`get_present_version`].
     current_hosts: Box<DaemonSet>,
     sweep_index: usize,
     probe_at: Time,
@@ -107,6 +107,14 @@ fn get_probe_interval(context: &Context) -> Duration {
 fn get_max_founding_version(context: &Context) -> u8 {
     let tuning = &context.config.tuning;
     tuning.max_founding_version.min(tuning.last_protocol_version).max(context.config.settings.protocol_version)
+}
+
+/// Returns the cluster's version as far as this daemon knows: that of its last generation, or else that of its file.
+fn get_present_version(context: &Context) -> u8 {
+    match context.config.tuning.last_protocol_version {
+        u8::MAX => context.config.settings.protocol_version,
+        version => version,
+    }
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {
@@ -235,19 +243,18 @@ impl Discovery {
     pub fn limit_founding_version(&mut self, context: &Context, name: &str, max_version: u8) {
         self.max_founding_version = self.max_founding_version.min(max_version);
         if let Some(index) = find_host(context, name)
-            && max_version >= context.config.tuning.last_protocol_version
+            && max_version >= get_present_version(context)
         {
             self.current_hosts.insert(index as Slot);
         }
     }
 
-    /// A founding keeps this daemon's last version if a majority allows that. Otherwise every daemon must allow the version.
+    /// A founding keeps the present version if a majority allows that. Otherwise every daemon must allow the version.
     pub fn select_founding_version(&self, context: &Context) -> u8 {
-        let (own_version, tuning) = (get_max_founding_version(context), &context.config.tuning);
+        let (own_version, present_version) = (get_max_founding_version(context), get_present_version(context));
         let is_kept = 2 * (1 + self.current_hosts.count_slots() as usize) > context.config.hosts.len();
-        let kept_version =
-            if is_kept && tuning.last_protocol_version <= own_version { tuning.last_protocol_version } else { 0 };
-        self.max_founding_version.min(own_version).max(kept_version).max(tuning.supported_versions.min)
+        let kept_version = if is_kept && present_version <= own_version { present_version } else { 0 };
+        self.max_founding_version.min(own_version).max(kept_version).max(context.config.tuning.supported_versions.min)
     }
 
     pub fn get_state(&self) -> SearchState {
