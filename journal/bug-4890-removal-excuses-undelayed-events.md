@@ -8,4 +8,4 @@
 
 **State.** No fix was attempted. Excusing only 1.25 s of those events had caused [4921](bug-4921-slow-resend-evicts-fast-reader.md), so all 5 s count again, as in 0.3.0. A fix must tell resent messages from others, by their origin or by a report.
 
-**Test.** `removal_without_a_resend_adds_nothing_to_the_backlog_of_a_stalled_reader` is an expected failure.
+**Tests.** `removal_without_a_resend_adds_nothing_to_the_backlog_of_a_stalled_reader` and `tests/open_bugs/bug_4890_restart_excuses_ordinary_traffic.py` are expected failures.

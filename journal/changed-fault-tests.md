@@ -260,7 +260,7 @@ A model that had not written the [record check](record-check.md) reviewed its ea
 | An own leave view needs an own join view | A resuming connection may get one without, in its replay | Required by the fix of 3107. It needs an unanswered leave, and precedes the live events, and both now have a corruption. **Weaker:** its position is not compared with the original leave's, so an early one could hide the messages in between |
 | `get_last_cursor` is the last position before the tail marker | It is that of the last message of the tail | As strict: one exact value, which the guarantees call no valid cursor |
 | One build with default settings | Options for two builds and for further settings | As strict |
-| `slow_reader` bounds the unread bytes by the limit | An excess within the documented burst is printed as bug 4890 | The same limit, but that excess no longer fails the run |
+| `slow_reader` bounds the unread bytes by the limit | An excess that matches bug 2151, 2903 or 4890 is printed with that number | The same limit, but that excess no longer fails the run. The short run of CI fails for none |
 | A notice precedes the end of its scenario | That of a lost generation has 6 s more | Required by the tail |
 | Notices, exit statuses and waits for a payload | See the [table](record-check.md) | Required. The `slow_reader` of a replay at one daemon's stop is documented only in [Daemon details](../docs/internals/daemon.md#stops) |
 | The self-test has nine scenarios on 20 daemons, and 78 corruptions | Six on 10 daemons, and over 90. Some corruptions select other records | Stricter: a known bug's report is no detection, and several corruptions must name their own record |

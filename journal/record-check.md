@@ -6,13 +6,13 @@
 
 | Report | Cause | Now |
 | --- | --- | --- |
-| `notices`: `slow_reader` for a fast client | All 25 of four records were replays at their daemon's notice or stop. The guarantees allow that notice there | Accepted only for a connection that is not live, beside another client's notice. Printed as [2906](bug-2906-ring-loss-abandons-replay.md) if the subscription has no position, and as [2801](bug-2801-cluster-stop-ends-replay.md) if every daemon has a signal |
+| `notices`: `slow_reader` for a fast client | All 25 of four records were replays at their daemon's notice or stop. The guarantees allow that notice at the loss of the ring, and [Daemon details](../docs/internals/daemon.md#stops) at a stop | Accepted only for a connection that is not live, beside another client's notice, and after a stop, a fault of its daemon or that of `commit_copies` others. Printed as [2906](bug-2906-ring-loss-abandons-replay.md) if the subscription has no position, and as [2801](bug-2801-cluster-stop-ends-replay.md) if every daemon has a signal |
 | `accepted_delivered` | The checker took that notice, and a request of the daemon's next incarnation, as proof of a quorum | No proof spans a removal |
 | `daemon_exit` with 1 | SIGTERM came before the last notice of a lost generation, whose requests were unconfirmed | Accepted if such a connection outlasts the signal |
 | `stop_command` with 1 | A slow reader was evicted during the stop | Accepted if each named daemon has one. The other clients must still have every message, which was not checked after a failure |
 | `stop_command`, a lost send | The checker counted a resuming `send` that had blocked until the next generation | The call must end before the command |
 | `safe_all_or_none`, `flushed_safe` | A survivor was suspended, or the only one | Printed as [2902](bug-2902-suspended-survivors.md). As in the guarantees, a minority owes only what a client of its own has, and a subscriber that lacks that is printed as 4340 |
-| `slow_reader` | The product: [2903](bug-2903-stalled-reader-exceeds-receive-limit.md), and after its fix [4890](bug-4890-restart-excuses-ordinary-traffic.md) | The limit is unchanged. Printed as 4890 if the documented burst covers the excess |
+| `slow_reader` | The product: [2903](bug-2903-stalled-reader-exceeds-receive-limit.md), [2151](bug-2151-pauses-keep-stalled-reader.md) and [4890](bug-4890-removal-excuses-undelayed-events.md) | The limit is unchanged. Printed as 2151 if delayed events cover the excess, as 4890 if those of the 5 s after a removal do, and as 2903 if the stall began within 5 s after a change of state |
 | `notice_time` at 13.4 s | The wait for a tail | See the [review](changed-fault-tests.md#the-record-check) |
 | `fault_wait`, `fault_views`, `progress_time` | Every holder of a payload was absent. In one run, that blocked all 11 healthy daemons for the 9.7 s of a partition | Accepted for a daemon that a log shows as `payload_unavailable` during that fault |
 | `election_time` | They matched [4700](bug-4700-short-lease-blocks-election.md), but the record has no leases | Unchanged. None has recurred since that fix |

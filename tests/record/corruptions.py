@@ -266,21 +266,36 @@ def evict_reader_below_limit(checker):
     return str(connection)
 
 
+def stall_reader(checker, has_suspension):
+    """A reader stalls for 2 s before the first fault, and about 10 MiB arrive without a delay in the last 0.5 s."""
+    end_us = checker.run["scenarios"][0]["start_us"]
+    connection = min(
+        (item for item in checker.connections if item.profile == "safe_probe"), key=lambda item: item.opened_us
+    )
+    probe = checker.find_probe(connection, end_us)
+    for event in [item for item in probe.events if item.cause in ("suspended", "resumed")]:
+        delete_event(probe, probe.events.index(event))
+    if has_suspension:
+        index = bisect_left(probe.receive_times, end_us - 2 * SECOND + 1)
+        probe.events[index] = Event(
+            probe.events[index].position, ("$daemons",), True, generation=probe.generation, cause="suspended"
+        )
+    for index in range(*(bisect_left(connection.receive_times, value) for value in (end_us - SECOND // 2, end_us))):
+        connection.events[index].payload_bytes, connection.receive_times[index] = 1 << 20, end_us
+        checker.requests[connection.events[index]].start_us = end_us
+    connection.profile, connection.receive_limit_bytes = "slow", 1 << 17
+    connection.read_pauses.append((end_us - 2 * SECOND, end_us))
+    return str(connection)
+
+
 @register_corruption("slow_reader")
 def keep_stalled_reader_above_limit(checker):
-    """The reader holds 4 MiB that have arrived in the last second before the first fault."""
-    end_us = checker.run["scenarios"][0]["start_us"]
-    connections = (item for item in checker.connections if item.profile == "safe_probe")
-    connection = min(connections, key=lambda item: item.opened_us)
-    first_index, end_index = (bisect_left(connection.receive_times, value) for value in (end_us - SECOND, end_us))
-    for index in range(first_index, end_index):
-        connection.events[index].payload_bytes, connection.receive_times[index] = (
-            (4 << 20) // (end_index - first_index),
-            end_us,
-        )
-    connection.profile, connection.receive_limit_bytes = "slow", 1 << 17
-    connection.read_pauses.append((end_us - SECOND, end_us))
-    return str(connection)
+    return stall_reader(checker, False)
+
+
+@register_corruption("slow_reader")
+def keep_stalled_reader_above_limit_after_suspension(checker):
+    return stall_reader(checker, True)
 
 
 @register_corruption("backpressure")
@@ -914,4 +929,8 @@ def evaluate_corruptions(checker):
     original_checker = checker
     process_count = min(16, len(os.sched_getaffinity(0)))
     with multiprocessing.get_context("fork").Pool(process_count, maxtasksperchild=1) as pool:
-        return pool.map(evaluate_corruption, CORRUPTIONS, chunksize=1)
+        outcomes = pool.map(evaluate_corruption, CORRUPTIONS, chunksize=1)
+        # Otherwise the idle workers get SIGTERM, whose inherited handler prints a traceback.
+        pool.close()
+        pool.join()
+    return outcomes

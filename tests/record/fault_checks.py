@@ -164,7 +164,10 @@ class FaultChecks:
             return
         faults = [fault for fault in self.run["faults"] if self.run["scenarios"][fault["scenario"]] is scenario]
         absent_daemons = {name for fault in faults if fault["kind"] != "reload" for name in fault["daemons"]}
-        is_unreadable = connection.daemon in absent_daemons or len(absent_daemons) >= self.commit_copies
+        is_cut_off = any(
+            connection.daemon in side for fault in faults for pair in fault.get("directions", ()) for side in pair
+        )
+        is_unreadable = is_cut_off or connection.daemon in absent_daemons or len(absent_daemons) >= self.commit_copies
         self.check("notices", is_unreadable, lambda: f"{description}, although its history has survived")
 
     def check_notices(self):

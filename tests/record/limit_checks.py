@@ -16,6 +16,11 @@ from rules import (
     get_direct_address,
 )
 
+MIN_REPORTED_DELAY_US = SECOND // 2
+# The daemon excuses the unread events of this time before a delay, whose report can follow its first events.
+BURST_WINDOW_US = 1_250_000
+EXTRA_LAG_US = 5 * SECOND
+
 
 class LimitChecks:
     def check_slow_readers(self):
@@ -24,8 +29,8 @@ class LimitChecks:
                 continue
             limit_bytes, times = connection.receive_limit_bytes, connection.receive_times
             generation = self.generations.get(connection)
-            for _, end_us in connection.read_pauses:
-                self.check_unread_bytes(connection, end_us)
+            for start_us, end_us in connection.read_pauses:
+                self.check_unread_bytes(connection, start_us, end_us)
             if connection.end_reason == "slow_reader" and connection in self.removal_positions and connection.events:
                 send_times = [self.requests[event].start_us for event in connection.events if event in self.requests]
                 unread_events = set(connection.events[max(0, bisect_left(times, max(send_times, default=0)) - 1) :])
@@ -69,7 +74,7 @@ class LimitChecks:
                 return other
         return None
 
-    def check_unread_bytes(self, connection, time_us):
+    def check_unread_bytes(self, connection, start_us, time_us):
         """At the end of a pause of its reads, a connection that continues has at most its receive limit unread."""
         probe, limit_bytes = self.find_probe(connection, time_us), connection.receive_limit_bytes
         count = bisect_left(probe.receive_times, time_us) if probe else 0
@@ -82,32 +87,31 @@ class LimitChecks:
         excess_bytes = unread_bytes - (limit_bytes + MAX_PAYLOAD_BYTES + socket_bytes)
         self.checked_counts["slow_reader"] += 1
         if excess_bytes > 0:
-            burst_bytes = self.measure_burst(probe, events)
-            description = f"{connection}: {unread_bytes=} {limit_bytes=} {burst_bytes=}, {self.format_time(time_us)}"
-            if excess_bytes <= burst_bytes:
-                self.report_known_bug(4890, "slow_reader", description)
+            description = f"{connection}: {unread_bytes=} {limit_bytes=}, {self.format_time(time_us)}"
+            if bug_number := self.find_bug_of_excess(probe, events, excess_bytes, start_us, time_us):
+                self.report_known_bug(bug_number, "slow_reader", description)
             else:
                 self.report("slow_reader", description)
 
-    def measure_burst(self, probe, events):
-        """Returns the bytes of `events` that failure-handling.md excuses as the largest burst."""
-        changes = [
-            (time_us, SECOND if view.cause in ("suspended", "resumed") else 5 * SECOND)
-            for view, time_us in zip(probe.events, probe.receive_times, strict=True)
-            if view.cause in ("suspended", "resumed", "daemon_stopped", "daemon_failed")
-        ]
-        arrivals = []
+    def find_bug_of_excess(self, probe, events, excess_bytes, start_us, end_us):
+        """Returns the open bug that explains `excess_bytes` of the unread `events` of a pause, or None."""
+        views = [item for item in zip(probe.events, probe.receive_times, strict=True) if item[1] <= end_us]
+        removal_times = [time_us for view, time_us in views if view.cause in ("daemon_stopped", "daemon_failed")]
+        change_times = [time_us for view, time_us in views if view.cause in ("suspended", "resumed")] + removal_times
+        delayed_bytes = removal_bytes = 0
         for event in filter(self.requests.__contains__, events):
             time_us = probe.receive_times[bisect_left(probe.events, event.position, key=lambda item: item.position)]
-            delay_us = time_us - self.requests[event].start_us
-            delay_us *= delay_us >= SECOND // 2
-            delay_us += SECOND * any(0 <= time_us - start_us <= duration_us for start_us, duration_us in changes)
-            arrivals += [(time_us, delay_us, event.payload_bytes)] * (delay_us > 0)
-        window_us = 1.25 * max([SECOND, *(delay_us for _, delay_us, _ in arrivals)])
-        sums = (
-            sum(size for time_us, _, size in arrivals if 0 <= time_us - first[0] <= window_us) for first in arrivals
-        )
-        return max(sums, default=0)
+            is_late = time_us - self.requests[event].start_us >= MIN_REPORTED_DELAY_US
+            if is_late or any(-BURST_WINDOW_US <= time_us - change_us <= SECOND for change_us in change_times):
+                delayed_bytes += event.payload_bytes
+            elif any(0 <= time_us - removal_us <= EXTRA_LAG_US for removal_us in removal_times):
+                removal_bytes += event.payload_bytes
+        if excess_bytes <= delayed_bytes:
+            return 2151
+        if excess_bytes <= delayed_bytes + removal_bytes:
+            return 4890
+        # The reader has stalled after a read that followed a daemon's change of state.
+        return 2903 if any(0 <= start_us - change_us <= EXTRA_LAG_US for change_us in change_times) else None
 
     def check_backpressure(self):
         """Requests that a paused or isolated daemon accepts stay unordered, so their cost is a lower bound."""
