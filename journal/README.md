@@ -46,6 +46,7 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [The daemons of a silent follower move before its suspension](early-moves.md)
 - [One stalled host should delay few messages](stalled-hosts.md)
 - [A daemon that is restored from a memory snapshot](snapshot-restore.md)
+- [The hypervisor's generation counter, and a check of the proofs](vm-generation.md)
 
 ## Founding, quorum and changes
 
@@ -70,6 +71,8 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Large messages to many local clients](large-fan-out.md)
 - [A client in a million groups](large-group-tables.md)
 - [One rule for slow readers](slow-reader-rule.md)
+- [Excusing the bytes of a burst](excused-bytes.md)
+- [The allowed lag beside the excused bytes](allowed-lag-and-excused-bytes.md)
 
 ## Transport and event loop
 
@@ -91,6 +94,8 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 
 - [The history and its replay](history.md)
 - [The handover of the history in a stop](history-handover.md)
+- [Moves of the history from full stores](history-moves.md)
+- [When a message counts as expired](history-expiry.md)
 - [Replays that a stop or a failure abandons](abandoned-replays.md)
 - [A replay drains into the client's backlog](replay-drain.md)
 - [Who owns the cursor, the members and the denials](stream-state-ownership.md)
@@ -146,6 +151,8 @@ For the main design, read [Replicas](replicas.md), [The quorum lease](quorum-lea
 - [Simulated faults around replays](history-simulation.md)
 - [The faults that explain a disconnect or a lost send](checker-excuses.md)
 - [The independent check](independent-check.md)
+- [The record check](record-check.md)
+- [The mutations that survived](surviving-mutations.md)
 - [The load generator](load-generator.md)
 - [The test shaper](shaper.md)
 - [Testing payloads outside the log](payload-tests.md)
@@ -171,6 +178,7 @@ Each is of the build that it names. [Performance](../docs/performance.md) has th
 - [Several hosts](several-hosts.md)
 - [One machine, after replicas and the restore checks](one-machine.md)
 - [The cost of each feature through each interface](interface-timings.md)
+- [The event loop at each limit](limits-benchmark.md)
 - [Comparison with Corosync and NATS](peer-comparison.md)
 
 ## Superseded designs

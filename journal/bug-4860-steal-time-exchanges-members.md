@@ -11,7 +11,7 @@
 | No stalls in the stable score of any host with steal time | On these hosts every member has some, so a throttled one would keep its role |
 | The gain must last a minute | It passes a short benchmark, and moves the same members later |
 
-**Evidence and its limit.** The logs of those runs have no scores, so the cause is inferred from the code, and reproduced in the simulator. No run on real hosts has the fix yet. The rule is unchanged since 0.3.0, whose 4 runs on the same hosts had no exchange. That difference is not explained, and is within chance for so few runs.
+**Evidence and its limit.** The logs of those runs have no scores, so the cause is inferred from the code, and reproduced in the simulator. With the fix, [four runs](where-the-time-goes.md#after-the-fixes-of-the-history-and-the-readers) had no exchange. The rule is unchanged since 0.3.0, whose 4 runs on the same hosts had no exchange. That difference is not explained, and is within chance for so few runs.
 
 **Cost.** A member with lasting steal time keeps its role until it is [slow](../docs/internals/architecture.md#slow-replicas).
 

@@ -334,8 +334,23 @@ On these hosts, the typical agreed message takes 2.8 times the limit, and a safe
 1. **A release waits for the stalled host itself.** A tenth of the leaves lose over 0.8 cores, and [the traces](safe-offers.md#what-stands-in-the-way) end with those. No second path can avoid that.
 2. **A follower still has only 0.7 idle cores.** [Its traffic](follower-traffic.md) has no avoidable part, and more replicas gained nothing.
 3. **Joins and replays use those cores.** After a zone's restart, two thirds of the followers serve them, and the refill is [slow](bug-2261-restart-of-a-zone.md#what-remains).
-4. **Members are exchanged for their scores.** That occurred in 4 of the 8 runs of the new builds without a daemon's fault, and in none of the 4 of 19671fec. Each such run had over 110 cores of steal time. It was not traced, and can be a regression.
+4. **Members are exchanged for their scores.** That occurred in 4 of the 8 runs of the new builds without a daemon's fault, and in none of the 4 of 19671fec. Each such run had over 110 cores of steal time. That is [bug 4860](bug-4860-steal-time-exchanges-members.md).
 
 ## After the fixes of the history and the readers
 
 **Question.** Replicas now move segments and copy a crashed holder's history, which only 400 hosts with a full history can put under the real load. Do those cost latency or a resumption? Does the fix of [4860](bug-4860-steal-time-exchanges-members.md) end the exchanges of members, and what does 19671fec need for `resuming-quarter.toml` on the same hosts?
+
+The build is ea5b2dce, with fat LTO. **The first host's reports were lost,** because the hosts were returned before a failed copy was noticed. So there are no latencies, and no verdicts of the last three runs. The other columns are from the daemons' logs.
+
+| Run, in this order | Checker | Failed resumptions | Members exchanged after the joins |
+| --- | --- | --- | --- |
+| `torvane.toml`, 65 s, which fills the history | Passed | | 0 |
+| `resuming-zone.toml` | Passed | 0 | Only after the fault |
+| `resuming-quarter.toml` on 19671fec | **6 violations** | 5, as `lost` | 0 |
+| `resuming-quarter.toml` | Passed | 0 | 0 |
+| `torvane.toml`, 25 s | Passed | | 0 |
+| The same on 19671fec | Unknown | | 0, and one replaced for packet loss |
+| `resuming-rack.toml` | Unknown | 0 | Only among the faults |
+| `torvane.toml`, 25 s | Unknown | | 0 |
+
+So none of the 4 new runs without a daemon's fault exchanged a member, against 4 of 8 before the fix, on other hosts. What the moves and the copies cost in latency remains unmeasured.
