@@ -47,6 +47,7 @@ mod nested_prefixes;
 mod network_failures;
 mod omitted_pauses;
 mod open_bugs;
+mod prepare_copies;
 mod quorum_lease;
 mod random_delays;
 mod record_forwarding;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ordercast_core::status::Role;
 use ordercast_sim::{
     Fault, Filter, Impairment, LinkRule, Parameters, Simulation, StallPattern, TraceLevel, ViolationKind,
-    WorkloadParameters, run_history_faults, run_seed,
+    WorkloadParameters, run_history_faults,
 };
 use ordercast_wire::request::Service;
 use ordercast_wire::subscription::{Prefix, Start, SubscriptionRequest, Target};
@@ -185,13 +185,6 @@ fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
         }
         simulation.finish_run();
     }
-}
-
-/// Bug 2481. A daemon with a slow CPU is suspended, and then stopped.
-#[test]
-#[should_panic(expected = "but its daemon returned within removal_timeout")]
-fn slow_daemon_that_stops_during_its_suspension_keeps_its_clients() {
-    run_seed(8_400_007_952, TraceLevel::Off);
 }
 
 /// Each of `seeds` has shown a violation of `kind`. There are several, so that a change of timing does not hide the bug.

@@ -112,11 +112,15 @@ impl Coordinator {
     }
 
     /// How many copies of this phase's request to send at once.
-    pub fn get_copy_count(&self) -> usize {
+    pub fn get_copy_count(&self, context: &Context, ring: &Ring) -> usize {
         let missing_count = self.has_replied.iter().filter(|&&has_replied| !has_replied).count();
         match self.phase {
             // A member that does not answer these is excluded, so loss at the coordinator must not hide its promise.
-            CoordinatorPhase::Prepare { .. } if is_majority(&self.has_replied) => {
+            // None is excluded during the reply delay, in which copies would only lengthen a late member's queue.
+            CoordinatorPhase::Prepare { .. }
+                if is_majority(&self.has_replied)
+                    && context.now >= self.phase_started_at + get_reply_delay(context, ring) =>
+            {
                 FINAL_PREPARE_COUNT.div_ceil(missing_count.max(1))
             }
             _ => 1,

@@ -270,7 +270,8 @@ impl Reformation {
             context.wake_now();
         } else {
             // Each copy is a datagram of its own, because a receiver's replay window drops repetitions of one.
-            (0..coordinator.get_copy_count()).for_each(|_| context.broadcast_control(&destinations, &message));
+            (0..coordinator.get_copy_count(context, ring))
+                .for_each(|_| context.broadcast_control(&destinations, &message));
         }
         if member_indexes.contains(&self.index) {
             self.send_message(context, ring, circulation, self.index, request);
