@@ -114,7 +114,18 @@ fn leaf_with_a_full_link_is_suspended_once() {
 /// Bug 2501.
 #[test]
 fn late_non_voters_are_suspended_up_to_a_quarter_of_all_daemons() {
-    let parameters = Parameters { configured_host_count: 3, ..build_ring_parameters(HOST_COUNT, 3) };
+    assert_suspension_counts(build_ring_parameters(HOST_COUNT, 3));
+}
+
+/// Bug 4940. The sixth late leaf exceeds that quarter.
+#[test]
+#[should_panic(expected = "right: 5")]
+fn late_leaves_stay_suspended_beside_an_active_late_leaf() {
+    (1..6).for_each(|seed| assert_suspension_counts(Parameters { seed, ..build_ring_parameters(HOST_COUNT, 3) }));
+}
+
+fn assert_suspension_counts(parameters: Parameters) {
+    let parameters = Parameters { configured_host_count: 3, ..parameters };
     let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(2 * HOST_COUNT) };
     let mut loaded = LoadedCluster::start_workload(parameters, workload);
     let delay = Impairment::Delay { probability: 1.0, min: 80 * MILLISECOND, max: 80 * MILLISECOND };
