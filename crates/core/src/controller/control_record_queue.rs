@@ -37,6 +37,10 @@ fn is_admission(record: &ControlRecord) -> bool {
 }
 
 impl ControlRecordQueue {
+    pub fn count_admissions(&self) -> usize {
+        self.requests.iter().filter(|record| is_admission(record)).count()
+    }
+
     /// Each admitted daemon is sent the list of all others, so a founder waits until earlier ones have acknowledged that.
     fn count_due_admissions(&self, sequencer: &Sequencer, streams: &Streams) -> usize {
         if self.admission_hold.is_holding(sequencer) {

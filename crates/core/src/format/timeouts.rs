@@ -191,6 +191,8 @@ impl Timeouts {
 /// A daemon's contact with its generation.
 impl Timeouts {
     pub const JOIN_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// After each such period without its admission, a non-voter lengthens the intervals of its probes and joins.
+    pub const NON_VOTER_BACKOFF_STEP: Timeout = Timeout::from_millis(200);
     /// After this silence of its contact, a joining daemon probes other hosts, and an admitted one refers nobody.
     pub const CONTACT_SILENCE: Timeout = Timeout::from_millis(100);
     /// How long a daemon that a founder admits submits nothing, unless the ring grows.

@@ -219,7 +219,9 @@ impl Upstream {
         if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
             self.deliverable_times.push_back((deliverable_seq, now));
         }
-        self.streams.is_loaded_founder = is_loaded_founder(context, ring.config.epoch);
+        self.streams.is_loaded_founder = is_loaded_founder(context, ring.config.epoch, || {
+            self.replicated.sequencer.iterate_daemons().count() + self.control_records.count_admissions()
+        });
         let changes = std::mem::take(&mut self.replicated.sequencer.effects.changes);
         self.applied_abandonments.clear();
         changes.iter().for_each(|change| self.apply_change(context, change));

@@ -45,6 +45,7 @@ mod modeled_faults;
 mod moved_daemons;
 mod nested_prefixes;
 mod network_failures;
+mod non_voter_generations;
 mod omitted_pauses;
 mod open_bugs;
 mod prepare_copies;

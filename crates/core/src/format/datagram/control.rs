@@ -269,6 +269,14 @@ pub(crate) enum Control {
     /// From a follower whose generation has at least protocol version 9.
     SafeOffer(SafeOffer),
     SafeReceipt(SafeReceipt),
+    /// From a daemon whose generation has at least protocol version 9, and was replaced. A replica with a quorum replies.
+    NonVoterQuery {
+        incarnation: u64,
+    },
+    NonVoterReply {
+        incarnation: u64,
+        addresses: Vec<SocketAddr>,
+    },
 }
 
 impl Control {

@@ -52,6 +52,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::RaiseTimeout(_) | Control::RoundReply(_) | Control::SafeReceipt(_) => "StreamUp",
         Control::RoundQuery(_) | Control::SafeOffer(_) => "StreamDown",
         Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
+        Control::NonVoterQuery { .. } | Control::NonVoterReply { .. } => "Reattach",
         Control::Shortcut(_) => "FeedUp",
         Control::History { .. } => "History",
         Control::Ping(_) => "Ping",

@@ -28,7 +28,7 @@ use crate::format::messages::admission::{JoinRequest, RefusalReply};
 use crate::format::status::{Event, RefusalReason};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
-use crate::transport::founder_load::scale_request_interval;
+use crate::transport::founder_load::{back_off_request_interval, scale_request_interval};
 use crate::{Host, Time};
 use candidacy::Candidacy;
 use path_check::PathCheck;
@@ -530,6 +530,9 @@ impl Discovery {
             };
             let destinations = config.hosts[candidate].address.as_slice();
             send_probe_with_options(context, join_request.clone(), destinations, Some(own_state), options);
+        }
+        if own_index.is_none() {
+            self.probe_at = context.now + back_off_request_interval(context, interval, self.started_at);
         }
         false
     }

@@ -28,7 +28,7 @@ use crate::replica::item_recovery::{ItemRecovery, has_next_item};
 use crate::sequencer::Sequencer;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
-use crate::transport::founder_load::scale_request_interval;
+use crate::transport::founder_load::back_off_request_interval;
 use replacement_survey::ReplacementSurvey;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
@@ -390,7 +390,18 @@ impl Participant {
             (Control::OtherGeneration(reply), _)
                 if reply.incarnation == self.identity.incarnation && self.delivery.has_seen_quorum =>
             {
-                self.replacement_survey.record_reply(context, &self.delivery, *reply)
+                self.replacement_survey.record_reply(context, &self.delivery, source, *reply)
+            }
+            (Control::NonVoterQuery { incarnation }, _) if self.delivery.has_quorum() => {
+                if let Some(upstream) = self.replica.get_upstream() {
+                    let daemons = upstream.replicated.sequencer.iterate_daemons().map(|(_, daemon)| daemon);
+                    let addresses =
+                        daemons.filter(|each| !each.is_configured).map(|each| each.identity.address).collect();
+                    context.send_control(source, &Control::NonVoterReply { incarnation, addresses })
+                }
+            }
+            (Control::NonVoterReply { incarnation, addresses }, _) if incarnation == self.identity.incarnation => {
+                self.replacement_survey.record_non_voters(context, addresses)
             }
             (Control::RoundQuery(query), _)
                 if query.incarnation == self.identity.incarnation && !self.is_rolled_back && !self.is_removed =>
@@ -445,7 +456,7 @@ impl Participant {
     pub fn poll_replacement(&mut self, context: &mut Context, available_at: Time) -> bool {
         let (query, survey, config) = (self.build_generation_query(), &mut self.replacement_survey, context.config);
         survey.record_contact(available_at);
-        survey.send_queries(context, &query);
+        survey.send_queries(context, &self.delivery, self.identity.incarnation, &query);
         if !survey.is_replaced(config.hosts.len()) || self.delivery.position != self.delivery.get_consumed_position() {
             return false;
         }
@@ -470,7 +481,7 @@ impl Participant {
     fn is_contact_silent(&self, context: &Context) -> bool {
         !self.is_admitted()
             && context.now - self.progress_at
-                >= scale_request_interval(context, context.get_duration(Timeouts::CONTACT_SILENCE))
+                >= back_off_request_interval(context, context.get_duration(Timeouts::CONTACT_SILENCE), self.started_at)
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
@@ -611,7 +622,7 @@ impl Participant {
             if self.replica.get_member().is_none()
                 && context.check_interval(
                     &mut self.request_at,
-                    scale_request_interval(context, context.get_duration(Timeouts::JOIN_INTERVAL)),
+                    back_off_request_interval(context, context.get_duration(Timeouts::JOIN_INTERVAL), self.started_at),
                 )
             {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
