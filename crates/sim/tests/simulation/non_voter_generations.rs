@@ -4,14 +4,20 @@ use std::time::Duration;
 
 use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
 
-use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{MILLISECOND, SECOND, build_ring_parameters, raise_protocol_version};
 
 const VOTER_COUNT: usize = 5;
 
+fn form_cluster(seed: u64, host_count: usize, protocol_version: u8) -> Simulation {
+    let mut parameters =
+        Parameters { seed, configured_host_count: VOTER_COUNT, ..build_ring_parameters(host_count, 3) };
+    parameters.settings.protocol_version = protocol_version;
+    Simulation::form_cluster(parameters)
+}
+
 /// Pauses `paused_hosts` while the others restart. Returns the time from the first one's resumption to its client's notice.
-fn measure_notice_delay(seed: u64, host_count: usize, paused_hosts: &[HostIndex]) -> Duration {
-    let parameters = Parameters { seed, configured_host_count: VOTER_COUNT, ..build_ring_parameters(host_count, 3) };
-    let mut simulation = Simulation::form_cluster(parameters);
+fn measure_notice_delay(mut simulation: Simulation, paused_hosts: &[HostIndex]) -> Duration {
+    let host_count = simulation.cluster.parameters.host_count;
     let client = simulation.cluster.connect_client(paused_hosts[0], "paused").unwrap();
     simulation.cluster.join_group(client, "paused");
     simulation.run_for(SECOND);
@@ -33,7 +39,7 @@ fn measure_notice_delay(seed: u64, host_count: usize, paused_hosts: &[HostIndex]
 #[test]
 fn replaced_daemon_gives_its_notice_once_every_non_voter_has_replied() {
     for (seed, host_count, paused_host) in [(0, 7, 4), (1, 7, 6), (2, 40, 4), (3, 40, 39)] {
-        let delay = measure_notice_delay(seed, host_count, &[paused_host]);
+        let delay = measure_notice_delay(form_cluster(seed, host_count, 9), &[paused_host]);
         assert!(delay < SECOND, "host {paused_host} of {host_count} gave its notice after {delay:?}");
     }
 }
@@ -41,8 +47,18 @@ fn replaced_daemon_gives_its_notice_once_every_non_voter_has_replied() {
 /// The silent non-voter could still supply items.
 #[test]
 fn replaced_daemon_waits_for_a_silent_non_voter() {
-    let delay = measure_notice_delay(0, 12, &[4, 11]);
+    let delay = measure_notice_delay(form_cluster(0, 12, 9), &[4, 11]);
     assert!(delay > 5 * SECOND, "the notice followed after {delay:?}");
+}
+
+#[test]
+fn replaced_daemon_queries_the_non_voters_only_after_the_raise_to_version_9() {
+    let delay = measure_notice_delay(form_cluster(0, 7, 8), &[4]);
+    assert!(delay > 5 * SECOND, "at version 8, the notice followed after {delay:?}");
+    let mut simulation = form_cluster(0, 7, 8);
+    raise_protocol_version(&mut simulation, 9);
+    let delay = measure_notice_delay(simulation, &[4]);
+    assert!(delay < SECOND, "after the raise, the notice followed after {delay:?}");
 }
 
 /// The links are those of `four_hundred_daemons_form_on_hosts_that_send_few_datagrams`.
