@@ -15,6 +15,8 @@
 | `slow_reader` | The product: [2903](bug-2903-stalled-reader-exceeds-receive-limit.md), [2151](bug-2151-pauses-keep-stalled-reader.md) and [4890](bug-4890-removal-excuses-undelayed-events.md) | The limit is unchanged. Printed as 2151 if delayed events cover the excess, as 4890 if those of the 5 s after a removal do, and as 2903 if the stall began within 5 s after a change of state |
 | `notice_time` at 13.4 s | The wait for a tail | See the [review](changed-fault-tests.md#the-record-check) |
 | `fault_wait`, `fault_views`, `progress_time` | Every holder of a payload was absent. In one run, that blocked all 11 healthy daemons for the 9.7 s of a partition | Accepted for a daemon that a log shows as `payload_unavailable` during that fault |
+| `no_disconnect_under_timeout` | `holder_fault_during_replay` assumed a ring of 9, and crashed 4 of 5 members | It allows the notice after more crashes than the ring tolerates |
+| `cursor` | The Rust library: [4891](bug-4891-rust-cursor-lags-after-gap.md) | Printed with that number, between a gap and its `Progress` |
 | `election_time` | They matched [4700](bug-4700-short-lease-blocks-election.md), but the record has no leases | Unchanged. None has recurred since that fix |
 | `fault_views`, once 1.41 s against 1.38 s | **Not established.** The leaf could send but not receive, nine others were suspended, and it had stalled 3 s earlier. By reading, such a leaf has 8 times its silence limit, which a stall raises | Still a violation. 62 further suspensions of that workload took at most 1.15 s |
 

@@ -577,6 +577,15 @@ def advance_last_cursor(checker):
         replace_item(session, index, value=(session.items[index][2][0], session.items[index][2][1] + 1))
 
 
+@register_corruption("cursor")
+def keep_cursor_of_gap_after_progress(checker):
+    for session, index in list_items(checker, "gap", is_other_generation):
+        cursors = [value for kind, _, value in session.items[:index] if kind == "cursor"]
+        indexes = (later for later in range(index, len(session.items)) if session.items[later][0] == "progress")
+        for later in itertools.islice(indexes, 1 if cursors else 0):
+            session.items.insert(later + 1, ("cursor", session.items[later][1], cursors[-1]))
+
+
 @register_corruption("progress_time")
 def delete_progress_before_stop(checker):
     for session in checker.history.sessions:

@@ -667,6 +667,8 @@ class ScenarioRunner(FaultInjector):
         target, kind = self.draw_target(), self.random.choice(["kill", "terminate", "pause", "both"])
         holders = [name for name in self.draw_holder_group() if name != target][: COMMIT_COPIES - 2]
         self.scenario.update(kind=kind, targets=[target, *holders])
+        if kind == "kill" and not self.is_tolerated([target, *holders]):
+            self.scenario["may_disconnect"] = self.names
         with self.end_daemons("kill", [target]):
             time.sleep(self.random.uniform(1, 6))
         wait_until(lambda: (self.cluster.query_status(target) or {}).get("client_count"), 5, 0.005)

@@ -44,6 +44,7 @@ class SessionState:
         self.phase, self.has_reported_gap = "new", False
         self.progress_us, self.last_kind, self.tail_cursor = None, None, None
         self.unanswered_leaves = Counter()
+        self.gap_cursor = None
 
     def is_live_event_allowed(self):
         return self.phase == "live" or (self.phase != "new" and len(self.requested_targets) > MAX_ATOMIC_TARGET_COUNT)
@@ -140,6 +141,7 @@ class SessionChecks:
                     lambda: f"{session}: {value} in {state.phase}",
                 )
                 state.phase, state.has_reported_gap = "failed", True
+                state.gap_cursor = state.tail_cursor or state.cursor
             elif kind == "call":
                 target, is_join = value
                 state.unanswered_joins[target] += is_join and target not in state.joined_targets
@@ -149,13 +151,7 @@ class SessionChecks:
             elif kind == "send" and session.is_resuming and is_addressed(state.joined_targets, value.groups):
                 own_sends.append(value)
             elif kind == "cursor" and (state.due_targets or value):
-                self.check(
-                    "cursor",
-                    value == (state.tail_cursor or state.cursor),
-                    lambda: (
-                        f"{session}: get_last_cursor is {value}, expected {state.cursor}, {self.format_time(time_us)}"
-                    ),
-                )
+                self.check_last_cursor(session, state, time_us, value)
             elif kind == "connected":
                 state.connection, state.phase, state.live_targets, state.progress_us = value, "new", set(), None
             elif kind == "disconnected":
@@ -175,6 +171,17 @@ class SessionChecks:
                 ),
             )
         return state
+
+    def check_last_cursor(self, session, state, time_us, cursor):
+        expected_cursor = state.tail_cursor or state.cursor
+        self.checked_counts["cursor"] += 1
+        if cursor == expected_cursor:
+            return
+        description = f"{session}: get_last_cursor is {cursor}, expected {expected_cursor}, {self.format_time(time_us)}"
+        if state.phase == "failed" and cursor == state.gap_cursor and session.library != "python":
+            self.report_known_bug(4891, "cursor", description)
+        else:
+            self.report("cursor", description)
 
     def enter_generation(self, session, state, time_us):
         generation = self.generations.get(state.connection)
