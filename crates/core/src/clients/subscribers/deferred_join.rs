@@ -3,6 +3,9 @@
 //! One with a prefix waits until the replay is nearly current, because a prefix can select more than its host can
 //! receive. A later request ends that wait. For `history_ms` after such an overload, sends pass it instead, or else an
 //! evicted worker would repeat the overload with its first send.
+//!
+//! One from the oldest position waits for its first page, which gives the client a cursor. Its next connection would
+//! otherwise start from a later oldest position, and silently lack messages from after its join.
 
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ pub(super) struct DeferredJoin {
 /// What a replay contributes to the decision.
 pub(super) struct ReplayState {
     pub has_gap: bool,
+    pub has_cursor: bool,
     pub is_between_passes: bool,
     pub limit_bytes: usize,
     pub overload_time: Option<Time>,
@@ -65,6 +69,9 @@ impl DeferredJoin {
         client: ClientKey,
         state: ReplayState,
     ) -> bool {
+        if !state.has_cursor && !state.has_gap {
+            return false;
+        }
         let tuning = &context.config.tuning;
         let is_awaited = clients.has_requests_behind_join(client)
             || context.output.is_awaiting_confirmation(client)

@@ -293,6 +293,7 @@ impl Replay {
         let (has_gap, is_between_passes) = (self.handover.has_gap, self.phase == ReplayPhase::Idle);
         let state = ReplayState {
             has_gap,
+            has_cursor: self.get_position().is_some(),
             is_between_passes,
             limit_bytes: space.limit_bytes,
             overload_time: stream.overload_time,

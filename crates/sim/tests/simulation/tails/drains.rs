@@ -1,5 +1,6 @@
 //! The replays that run when a generation is lost or stopped. Bugs 2801 and 2906.
 
+use ordercast_wire::cursor::Cursor;
 use ordercast_wire::subscription::{Start, SubscriptionRequest, Target};
 
 use super::*;
@@ -23,21 +24,27 @@ fn start_with_history(protocol_version: u8) -> Setup {
 }
 
 fn connect_slow_reader(setup: &mut Setup) -> ConnectionIndex {
+    connect_slow_reader_from(setup, Start::Oldest)
+}
+
+fn connect_slow_reader_from(setup: &mut Setup, start: Start) -> ConnectionIndex {
     let cluster = &mut setup.simulation.cluster;
     let reader = cluster.connect_client(setup.leaves[1], "reader").unwrap();
     cluster.set_replay_pace(reader, 16 << 10, 1000);
     let targets = vec![Target::Group("g0"), Target::Group("old")];
-    cluster.request_subscription(reader, &SubscriptionRequest::Subscribe { start: Start::Oldest, targets });
+    cluster.request_subscription(reader, &SubscriptionRequest::Subscribe { start, targets });
     setup.simulation.run_for(100 * MILLISECOND);
     reader
 }
 
 /// Likewise, but the reader's daemon gets no part of the history until the fault is healed.
-fn start_with_blocked_reads() -> (Setup, ConnectionIndex, FaultId) {
+fn start_with_blocked_reads(has_cursor: bool) -> (Setup, ConnectionIndex, FaultId) {
     let mut setup = start_with_history(9);
+    let generation = setup.simulation.cluster.get_status(0).generation.unwrap();
+    let start = if has_cursor { Start::After(Cursor { generation, position: 1 }) } else { Start::Oldest };
     let rule = LinkRule::impair_inbound(&setup.leaves[1..2], Filter::Kind("History"), BLOCKED);
     let fault = setup.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
-    let reader = connect_slow_reader(&mut setup);
+    let reader = connect_slow_reader_from(&mut setup, start);
     (setup, reader, fault)
 }
 
@@ -74,7 +81,7 @@ fn tail_follows_the_drain() {
 /// The reads succeed only once the other clients have their tails.
 #[test]
 fn drain_outlasts_the_cut_in_the_next_generation() {
-    let (mut setup, reader, fault) = start_with_blocked_reads();
+    let (mut setup, reader, fault) = start_with_blocked_reads(true);
     lose_ring_with_held_message(&mut setup);
     let other_client = setup.clients[1];
     setup.simulation.wait_until("the cut", 9 * SECOND, |cluster| !cluster.is_open(other_client));
@@ -82,6 +89,19 @@ fn drain_outlasts_the_cut_in_the_next_generation() {
     wait_for_notice(&mut setup, reader);
     assert_complete_replay(&setup, reader);
     assert_eq!(setup.finish_run(), (vec![1; 6], 7));
+}
+
+/// Bug 4925. A member without a cursor could silently miss a message at its next connection.
+#[test]
+fn reader_from_the_oldest_position_joins_only_with_its_first_page() {
+    let (mut setup, reader, fault) = start_with_blocked_reads(false);
+    setup.simulation.run_for(SECOND);
+    assert_eq!(setup.simulation.cluster.count_unordered_requests(reader), 1);
+    setup.simulation.cluster.heal_fault(fault);
+    setup.simulation.wait_until("the join", SECOND, |cluster| cluster.count_unordered_requests(reader) == 0);
+    assert!(setup.simulation.cluster.get_replay_extent(reader).1 < MESSAGE_COUNT / 4);
+    setup.simulation.cluster.close_connection(reader);
+    setup.simulation.finish_run();
 }
 
 #[test]
@@ -125,7 +145,7 @@ fn stop_beside_a_running_quorum_has_no_drain() {
 /// A report of a gap would be false, and the checker requires `slow_reader` for a replay without an end.
 #[test]
 fn drain_behind_a_partition_ends_without_a_gap() {
-    let (mut setup, reader, _) = start_with_blocked_reads();
+    let (mut setup, reader, _) = start_with_blocked_reads(false);
     setup.simulation.cluster.inject_fault(Fault::Partition(vec![setup.leaves[1]]));
     wait_for_notice(&mut setup, reader);
     assert_eq!(setup.simulation.cluster.get_replay_end(reader), None);
