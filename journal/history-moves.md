@@ -13,4 +13,5 @@
 
 **Costs.** A busy holder sends each payload once more, and its target receives it. While a store is that full, its daemon surveys the replicas every 2 s, also if none has space. Targets fill only to three quarters, so an uneven load needs a third more memory than the formula states.
 
-**Limit.** A target that stops or falls silent delays the moves by up to 0.8 s. The free 3/16 must last that long, which is up to 120 MB/s with the default limit. The first version of the fault test sent faster than that for its 4 MiB, and two holders each evicted one segment.
+**Limits.** The copies can overflow a target whose own messages fit ([4901](bug-4901-moves-overflow-their-targets.md)).
+A target that stops or falls silent delays the moves by up to 0.8 s. The free 3/16 must last that long, which is up to 120 MB/s with the default limit. The first version of the fault test sent faster than that for its 4 MiB, and two holders each evicted one segment.

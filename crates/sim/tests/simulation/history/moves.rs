@@ -150,6 +150,43 @@ fn replay_reports_the_gap_once_all_followers_are_full() {
     busy.cluster.simulation.finish_run();
 }
 
+/// Bug 4901, which is open. Each holder group in turn gets a burst that fits its stores, which the earlier groups have
+/// used as targets.
+#[test]
+#[should_panic(expected = "has evictions")]
+fn moves_cause_no_eviction_of_bursts_that_fit_their_holders() {
+    const HOST_COUNT: usize = 11;
+    for percent in [88, 92] {
+        let mut parameters = build_ring_parameters(HOST_COUNT, 3);
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(8));
+        (parameters.tuning.history_bytes, parameters.tuning.history_duration) = (HISTORY_BYTES, 300 * SECOND);
+        parameters.tuning.history_scale_factor = 4;
+        let mut busy = BusyCluster::start_cluster(parameters);
+        let mut senders = BTreeMap::new();
+        for host in 0..HOST_COUNT {
+            busy.sender = busy.cluster.simulation.cluster.connect_client(host, "origin").unwrap();
+            busy.send_messages(1);
+            busy.cluster.simulation.run_for(100 * MILLISECOND);
+            senders.insert(busy.list_owners().into_values().next_back().unwrap(), busy.sender);
+        }
+        assert_eq!(BTreeSet::from_iter(senders.keys().flatten()).len(), 2 * senders.len(), "{senders:?}");
+        // The moves prefer followers, so the groups of the ring members begin.
+        let (members, mut senders) = (busy.cluster.list_hosts(Role::RingMember), Vec::from_iter(senders));
+        senders.sort_by_key(|(holders, _)| !members.iter().any(|member| holders.contains(member)));
+        for (_, sender) in senders {
+            busy.sender = sender;
+            busy.send_messages(HISTORY_BYTES * percent / 100 / (PAYLOAD_BYTES + 100));
+        }
+        let counters = (0..HOST_COUNT).map(|host| busy.cluster.get_counters(host));
+        let stores = Vec::from_iter(counters.map(|each| (each.history_bytes, each.history_eviction_count)));
+        assert!(
+            stores.iter().all(|&(_, eviction_count)| eviction_count == 0),
+            "percent = {percent} has evictions: {stores:?}"
+        );
+        busy.finish_with_complete_replay();
+    }
+}
+
 /// The open rest of bug 3003: the log's shard does not move.
 #[test]
 #[should_panic(expected = "Some(Expired)")]

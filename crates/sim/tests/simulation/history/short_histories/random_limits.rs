@@ -1,5 +1,9 @@
-//! Silent daemons may delay a replay, but must not change its result (bugs 4361, 4621 and 4622). The reference is a second
-//! replay, which every daemon answers.
+//! Silent daemons may delay a replay, but must not change its result (bugs 4361, 4621, 4622 and 4900). The reference is a
+//! second replay, which every daemon answers.
+
+use std::collections::BTreeMap;
+
+use ordercast_wire::request::Service;
 
 use super::*;
 
@@ -22,14 +26,45 @@ fn start_cluster(mut parameters: Parameters, limits: &[(Duration, usize)]) -> Hi
     HistoryCluster::run_workload(simulation, workload)
 }
 
-fn run_random_limits(seed: u64) {
+/// Sends up to `max_bytes` in total, of which each host has a random share.
+fn send_uneven_traffic(cluster: &mut HistoryCluster, rng: &mut fastrand::Rng, max_bytes: usize) {
+    const PAYLOAD_BYTES: usize = 10_000;
+    let simulation = &mut cluster.simulation;
+    let mut senders = Vec::new();
+    for host in simulation.cluster.list_running_hosts() {
+        let sender = simulation.cluster.connect_client(host, &format!("uneven{}", rng.u32(..))).unwrap();
+        senders.extend(std::iter::repeat_n(sender, rng.usize(1..5).pow(2)));
+    }
+    for _ in 0..rng.usize(max_bytes / 2..max_bytes) / PAYLOAD_BYTES {
+        simulation.cluster.send_message(*rng.choice(&senders).unwrap(), Service::Agreed, &["uneven"], PAYLOAD_BYTES);
+        simulation.run_for(MILLISECOND);
+    }
+}
+
+/// Returns the host that stores the latest message without another copy, if there is such a message.
+fn find_sole_owner(cluster: &Cluster) -> Option<HostIndex> {
+    let mut owners = BTreeMap::<_, Vec<_>>::new();
+    for host in cluster.list_running_hosts() {
+        for [position, _] in cluster.get_node(host).unwrap().list_history_messages() {
+            owners.entry(position).or_default().push(host);
+        }
+    }
+    owners.into_values().rfind(|hosts| hosts.len() == 1).map(|hosts| hosts[0])
+}
+
+/// If `is_uneven`, all limits are equal, the holder groups can overlap, and uneven traffic fills the stores.
+fn run_random_limits(seed: u64, protocol_version: u8, is_uneven: bool) {
     let rng = &mut fastrand::Rng::with_seed(seed);
     let mut parameters = if rng.bool() { build_parameters(rng.usize(3..=5)) } else { build_follower_parameters() };
-    parameters.seed = seed;
+    (parameters.seed, parameters.settings.protocol_version) = (seed, protocol_version);
     parameters.settings.commit_copies = rng.usize(2..=parameters.settings.commit_copies.max(2));
     let host_count = parameters.host_count;
-    let max_limit = (DURATIONS[0], SIZES[rng.usize(..2)]);
-    let short_count = if rng.bool() { 0 } else { rng.usize(1..host_count) };
+    if is_uneven && host_count > 12 {
+        parameters.tuning.replica_count = Some(rng.usize(7..=12) as _);
+    }
+    let max_limit = (DURATIONS[0], SIZES[if is_uneven { 1 } else { rng.usize(..2) }]);
+    // At version 8, no inventory states the limits.
+    let short_count = if is_uneven || protocol_version == 8 || rng.bool() { 0 } else { rng.usize(1..host_count) };
     let mut limits = vec![max_limit; host_count];
     for host in rng.choose_multiple(0..host_count, short_count) {
         limits[host] = (rng.choice(DURATIONS).unwrap(), rng.choice(SIZES).unwrap().min(max_limit.1));
@@ -41,13 +76,18 @@ fn run_random_limits(seed: u64) {
         for host in rng.choose_multiple(0..host_count, restart_count) {
             cluster.restart_gracefully(&[host]);
         }
+        if is_uneven {
+            send_uneven_traffic(&mut cluster, rng, host_count.min(8) * max_limit.1);
+            cluster.simulation.run_for(SECOND);
+        }
         // No rule can consider limits that only silent daemons have.
         let witnesses = Vec::from_iter((0..host_count).filter(|&host| limits[host] == max_limit));
         let (reader, witness) = (rng.usize(..host_count), rng.choice(witnesses).unwrap());
         let lister = rng.choice(cluster.list_hosts(Role::RingMember)).unwrap();
         let others = (0..host_count).filter(|host| ![reader, witness, lister].contains(host));
         let silent_count = if rng.bool() { 1 } else { rng.usize(1..host_count) };
-        let silent_hosts = rng.choose_multiple(others, silent_count);
+        let sole_owner = find_sole_owner(&cluster.simulation.cluster).filter(|&host| is_uneven && host != reader);
+        let silent_hosts = sole_owner.map_or_else(|| rng.choose_multiple(others, silent_count), |host| vec![host]);
         let context = format!("seed {seed}, reader d{reader}, silent_hosts = {silent_hosts:?}, limits = {limits:?}");
 
         let fault = cluster.simulation.cluster.inject_fault(build_inbound_fault(&silent_hosts, Impairment::Loss(1.0)));
@@ -55,7 +95,8 @@ fn run_random_limits(seed: u64) {
         let replays = [None, Some(cursor)].map(|after| cluster.start_replay(reader, after, &["g0"]));
         cluster.simulation.run_for(1600 * MILLISECOND);
         let early_result = get_replay_result(&cluster.simulation.cluster, replays[0]);
-        if short_count == 0 && silent_hosts.len() == 1 {
+        // An eviction is no evidence about a silent daemon, so only stores with space exclude a wait.
+        if short_count == 0 && silent_hosts.len() == 1 && max_limit.1 == SIZES[0] {
             assert!(early_result.is_some_and(|each| each.gap.is_none()), "{context}: {early_result:?}");
         }
         cluster.simulation.cluster.heal_fault(fault);
@@ -84,7 +125,40 @@ fn run_random_limits(seed: u64) {
 /// The last two seeds have a message whose only holder with a long history is silent.
 #[test]
 fn silent_daemons_do_not_change_the_result_under_random_limits_and_restarts() {
-    (0..6).chain([221, 229]).for_each(run_random_limits);
+    (0..6).chain([221, 229]).for_each(|seed| run_random_limits(seed, 9, false));
+}
+
+/// Bug 4903.
+#[test]
+fn silent_daemons_do_not_change_the_result_at_version_8() {
+    (0..3).for_each(|seed| run_random_limits(seed, 8, false));
+}
+
+/// Bug 4900.
+#[test]
+fn silent_daemons_do_not_change_the_result_under_uneven_traffic() {
+    for (seed, protocol_version) in [(7, 9), (7, 8)] {
+        run_random_limits(seed, protocol_version, true);
+    }
+}
+
+/// Bug 4900. With followers, no eviction is proof, so the replays wait for a crashed daemon, but only until its removal.
+#[test]
+fn replays_of_full_stores_end_after_the_removal_of_a_crashed_daemon() {
+    for protocol_version in [8, 9] {
+        let mut parameters = build_ring_parameters(5, 3);
+        (parameters.settings.protocol_version, parameters.tuning.replica_count) = (protocol_version, Some(5));
+        let mut cluster = start_cluster(parameters, &[(300 * SECOND, SIZES[2]); 5]);
+        cluster.simulation.run_for(3 * SECOND);
+        assert!((0..5).any(|host| cluster.get_counters(host).history_eviction_count > 0));
+        let follower = cluster.list_hosts(Role::Replica).pop().unwrap();
+        cluster.simulation.cluster.inject_fault(Fault::Crash(vec![follower]));
+        cluster.simulation.run_for(SECOND);
+        let replays = [None, Some(cluster.cursor)].map(|after| cluster.start_replay(0, after, &["g0"]));
+        let results = cluster.wait_for_results(&replays);
+        assert!(results.iter().all(|each| each.gap == Some(HistoryGap::Expired)), "{results:?}");
+        assert_eq!(cluster.run_replay(0, None, &["g0"]).gap, None);
+    }
 }
 
 /// The rest of bug 4361, which is open. The reader cannot tell this cluster from one with equal limits.
