@@ -10,7 +10,8 @@
 | `accepted_delivered` | The checker took that notice, and a request of the daemon's next incarnation, as proof of a quorum | No proof spans a removal |
 | `daemon_exit` with 1 | SIGTERM came before the last notice of a lost generation, whose requests were unconfirmed | Accepted if such a connection outlasts the signal |
 | `stop_command` with 1 | A slow reader was evicted during the stop | Accepted if each named daemon has one. The other clients must still have every message, which was not checked after a failure |
-| `stop_command`, a lost send | The checker counted a resuming `send` that had blocked until the next generation | The call must end before the command |
+| `stop_command`, a lost send | The checker counted a resuming `send` that had blocked until the next generation, and a sender of the previous one | The call must end before the command, in its generation |
+| `session_targets` | The checker took a reconnection's join view for the answer to a later `join` | That view answers no call |
 | `safe_all_or_none`, `flushed_safe` | A survivor was suspended, or the only one | Printed as [2902](bug-2902-suspended-survivors.md). As in the guarantees, a minority owes only what a client of its own has, and a subscriber that lacks that is printed as 4340 |
 | `slow_reader` | The product: [2903](bug-2903-stalled-reader-exceeds-receive-limit.md), [2151](bug-2151-pauses-keep-stalled-reader.md) and [4890](bug-4890-removal-excuses-undelayed-events.md) | The limit is unchanged. Printed as 2151 if delayed events cover the excess, as 4890 if those of the 5 s after a removal do, and as 2903 if the stall began within 5 s after a change of state |
 | `notice_time` at 13.4 s | The wait for a tail | See the [review](changed-fault-tests.md#the-record-check) |

@@ -639,6 +639,16 @@ def add_join_without_view(checker):
     session.items.append(("call", session.ended_us, ("unanswered", True)))
 
 
+@register_corruption("session_targets")
+def add_join_view_without_call(checker):
+    for session, index in list_items(checker, "event", is_resumed_replay):
+        _, time_us, event = session.items[index]
+        members = tuple((connection.connection_id, False, session.name) for connection in session.connections)
+        view = Event(event.position - 1, ("unrequested",), True, cause="join", changed=members)
+        session.items.insert(index, ("event", time_us, view))
+    return "unrequested"
+
+
 @register_corruption("resend_order")
 def swap_two_resuming_sends(checker):
     session, first, second = find_resuming_send(checker)

@@ -45,9 +45,17 @@ class SessionState:
         self.progress_us, self.last_kind, self.tail_cursor = None, None, None
         self.unanswered_leaves = Counter()
         self.gap_cursor = None
+        self.rejoining_targets = set()
+        """The targets of earlier connections, whose next join answers no call."""
 
     def is_live_event_allowed(self):
         return self.phase == "live" or (self.phase != "new" and len(self.requested_targets) > MAX_ATOMIC_TARGET_COUNT)
+
+    def answer_join(self, target):
+        if target in self.rejoining_targets:
+            self.rejoining_targets.remove(target)
+        else:
+            self.unanswered_joins[target] = max(0, self.unanswered_joins[target] - 1)
 
     def end_targets(self, targets, position):
         for target in list(targets):
@@ -153,6 +161,7 @@ class SessionChecks:
             elif kind == "cursor" and (state.due_targets or value):
                 self.check_last_cursor(session, state, time_us, value)
             elif kind == "connected":
+                state.rejoining_targets |= state.live_targets
                 state.connection, state.phase, state.live_targets, state.progress_us = value, "new", set(), None
             elif kind == "disconnected":
                 self.check_connection_end(session, state, time_us, value)
@@ -241,9 +250,10 @@ class SessionChecks:
         if is_join:
             state.live_targets.add(target)
             state.due_targets.setdefault(target, position)
-            state.unanswered_joins[target] = max(0, state.unanswered_joins[target] - 1)
+            state.answer_join(target)
         else:
             state.live_targets.discard(target)
+            state.rejoining_targets.discard(target)
             state.unanswered_leaves[target] = max(0, state.unanswered_leaves[target] - 1)
             state.end_targets([target], position)
             if target not in state.joined_targets and not state.unanswered_joins[target]:
@@ -281,7 +291,7 @@ class SessionChecks:
         elif state.phase == "failed" or state.phase == "new":
             # The Progress that follows has the same position.
             state.live_targets.add(prefix)
-            state.unanswered_joins[prefix] = max(0, state.unanswered_joins[prefix] - 1)
+            state.answer_join(prefix)
         else:
             self.apply_change(state, prefix, position, is_subscribed)
 

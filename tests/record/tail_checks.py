@@ -247,7 +247,9 @@ class TailChecks:
             is_candidate = stop["start_us"] - SECOND <= request.start_us and request.end_us <= stop["end_us"]
             if not is_candidate or request.result != "ok" or request in self.messages or "denied" in request.groups:
                 continue
-            if sender not in self.states and self.find_process(sender) not in processes:
+            if sender not in self.states and (
+                sender.generation != generation or self.find_process(sender) not in processes
+            ):
                 continue
             lower_position = self.get_last_position_before(generation, request.start_us)
             for connection, targets in members:
