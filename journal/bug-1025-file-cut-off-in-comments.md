@@ -42,6 +42,6 @@ After that, a file was still valid if it was cut off inside or between its `[[ac
 
 **Cost.** A deliberate removal of all rules, or of several `[[hosts]]` tables at a cold start, needs that line once.
 
-**What remains.** A start without the record: the first one, or one after a reboot if the record is in a tmpfs. A reload that removes all rules while no majority of several hosts has any. In both, the input equals that of a correct run. `first_start_refuses_a_truncated_file` is the expected failure.
+**What remains.** A start without the record: the first one, or one after a reboot if the record is in a tmpfs. A reload that removes all rules while no majority of several hosts has any. In both, the input equals that of a correct run. The expected failures are `first_start_refuses_a_truncated_file` and `reload_refuses_a_file_that_is_cut_off_before_the_only_rules_of_the_cluster`.
 
 **Tests.** `file_that_is_cut_off_before_the_end_of_hosts_is_refused` tries every length. Also `package_migrates_only_a_complete_file_without_hosts`, and the modules `access_requirement` and `access_rules`. `config::truncation` tries every length of files with tables. The two earlier tests in `access_rules` delete the record, so that they still reach the cluster's rule.

@@ -16,3 +16,5 @@
 
 **Tests.** `host_keeps_its_failure_domain_during_its_retirement`, `retirement_does_not_replace_the_label_of_an_entry_with_the_default` and, in the simulator, `host_that_restarts_during_its_retirement_keeps_its_failure_domain`. Each fails without its fix.
 The last checks the ring itself. `status_has_the_failure_domain_of_a_host_that_restarts_during_its_retirement` fails without the item, and `restored_entry_without_a_label_replaces_the_inherited_one` without the rule for a restored entry.
+
+**Expected failure.** `retiring_host_keeps_its_failure_domain_in_a_new_generation` shows the limit.

@@ -32,3 +32,5 @@
 The tests of a leaf that no upstream can serve now use a path below the smallest size.
 
 **Open.** A path of 600 bytes still carries no large message. `tests/open_bugs/bug_1056_small_path_disconnects_clients.py` is the expected failure.
+
+**Expected failures.** The costs have `search_for_the_smallest_size_delays_no_message_by_1_s` and `faulty_path_to_one_leaf_keeps_the_size_of_other_daemons`.

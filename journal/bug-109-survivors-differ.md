@@ -70,3 +70,5 @@ The second fix left out survivors without a majority, and a daemon that votes ov
 ## What remains
 
 A suspended or isolated survivor, for which [no fix exists](bug-2902-suspended-survivors.md), and the limits in [the decision](tail-exchange.md#limits).
+
+**Expected failures.** Protocol version 8 has no exchange: `survivors_without_a_majority_deliver_the_known_releases_at_version_8` and `paused_survivor_gets_the_payloads_of_the_cut_at_version_8`.

@@ -17,3 +17,5 @@
 **Tests.** `host_changes::pause_of_a_retiring_host_does_not_end_the_wait_for_an_added_host` fails without the fix, and passes without 10e3af8. `crash_of_the_retiring_hosts_ends_the_wait_for_an_added_host` fails without 10e3af8.
 
 **Script runs.** A rewritten script failed on eb12b56, and held in 3 of 3 runs with the fix. So did its cases for 1412 and 1413.
+
+**Expected failure.** `pause_of_all_retiring_hosts_does_not_end_the_wait_for_an_added_host` shows the limit. A client gets `no_quorum` after two crashes that the old list tolerates.

@@ -13,3 +13,5 @@
 **Test.** `host_changes::crashed_retiring_host_does_not_defer_a_list_with_an_active_added_host` fails without the fix.
 
 **Script runs.** It held once, and so did the scripts of 1412, 1413 and 1430.
+
+**Expected failure.** `pause_of_a_retiring_host_between_the_starts_of_two_added_ones_disconnects_nobody` shows the cost.

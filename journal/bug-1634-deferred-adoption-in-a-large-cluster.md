@@ -9,6 +9,6 @@ One of the two runs was traced. The check found no loss or wrong order in 5.6 mi
 
 **Why it stays.** No fix was tried. The deferral could be limited to a quorum that tolerates few failures.
 
-**Test.** None.
+**Expected failure.** `large_cluster_adopts_a_list_with_an_absent_host_at_once`.
 
 The same run had one slow reader with 5.2 MB of unread events at its daemon's stop, and a limit of 2 MB. That resembles bug 1160, and was not traced.

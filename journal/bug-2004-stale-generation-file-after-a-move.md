@@ -23,7 +23,7 @@ Two clusters on one machine that have the same key and the same daemon names del
 
 **What remains.** A daemon that changes both its user and its socket has moved, as below.
 
-**Tests.** `process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster`, and the other tests in `presence_file.rs`.
+**Tests.** `process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster`, and the other tests in `generation_file.rs`. `value_outlasts_the_start_of_another_cluster_with_the_same_key_and_names` is an expected failure.
 
 ## A move to another machine
 
@@ -48,4 +48,4 @@ Two clusters on one machine that have the same key and the same daemon names del
 **What remains.** No other founder has a record: the founders then have the inputs of a first start, and the old side those of a restart. Or the old side is paused during the wait.
 After an earlier move, the generation is at version 8, or has removed the moved process before the next generation formed.
 
-**Tests.** The module `moved_daemons` of the simulator, with two expected failures for what remains. The script of the former expected failure holds.
+**Tests.** The module `moved_daemons` of the simulator. Its expected failures show the missing records, version 8, the pause (`daemon_that_moves_during_a_pause_of_the_ring_revives_no_generation`) and the cost (`restarted_and_rebooted_hosts_found_at_once_beside_a_silent_one`). The script of the former expected failure holds.

@@ -23,3 +23,5 @@ A waiter costs three descriptors, and a connection keeps one for its next wait.
 - Shared memory has one wake-up threshold. A later flush can raise it, which delays an earlier one until the later confirmation, or the next liveness check.
 
 Go releases its mutex in `waitUntil`, and its request slot before a flush waits. Java waits on a `Condition`, and TypeScript has no lock. None has this bug.
+
+`test_unread_send_delays_no_receive_of_another_thread` is the expected failure of the partly written frame. The later flush has none.

@@ -39,3 +39,5 @@ The stopping daemons can exit up to `removal_timeout` later, but the time withou
 **Limit.** At 2 MiB/s, the copies of a full store do not end before it expires, and continuous replays prevent them. The promise therefore still counts all crashes within `history_ms`.
 
 **Tests.** `copies_after_a_crash_keep_the_history_through_further_crashes` and `copies_after_a_crash_wait_for_the_end_of_the_replays` fail without their parts of the fix.
+
+**Expected failure.** `restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts_at_version_8`.

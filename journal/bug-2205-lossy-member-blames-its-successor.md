@@ -9,3 +9,5 @@
 **Limit.** A lossy member whose best peer has answered every recent ping still has its successor excluded. No message is lost.
 
 **Test.** That seed fails without the fix, as long as the timing gives it this course.
+
+**Expected failure.** `member_that_loses_its_tokens_and_no_ping_does_not_blame_its_successor` shows the limit.

@@ -9,3 +9,5 @@
 **Fix.** The daemon fetches the change and the payloads from [another survivor](tail-exchange.md), about 9 s before the vote. Its identity no longer matters, so that covers a changed host list too.
 
 **Test.** `tails::exchange::non_voter_that_lacks_the_last_change_fetches_the_tail`, and the random ring losses with non-voters.
+
+**Expected failure.** `non_voter_that_lacks_the_last_change_gets_the_tail_at_version_8` has the same schedule at that version.

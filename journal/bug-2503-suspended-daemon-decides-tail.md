@@ -11,3 +11,5 @@
 **Rejected.** A second decision for each vote with a later change. One active daemon can be the only one with the last change, and can vote late. It would then get a longer tail than the other active survivors.
 
 **Tests.** `tails::exchange::active_survivors_replace_the_cut_of_a_suspended_daemon`, and `active_survivors_replace_a_cut_that_was_committed_during_their_partition`.
+
+**Expected failure.** `active_survivors_replace_the_cut_of_a_suspended_daemon_at_version_8` has the same schedule at that version.

@@ -18,3 +18,5 @@ The rank prefers the domain with the fewest daemons that have the same messages.
 **Limit.** An inventory of version 8 has no label, and hosts without labels are not spread by their addresses.
 
 **Test.** `stops_keep_the_copies_in_distinct_failure_domains` fails without the second fix.
+
+**Expected failure.** `history_survives_the_crash_of_a_failure_domain_after_restarts_at_version_8`. The same test passes at version 9.

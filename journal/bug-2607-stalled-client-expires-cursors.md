@@ -16,3 +16,5 @@ The second shortest reach counts, so one small store shortens no wait. A forecas
 **Limit.** At version 8, a leaf still uses its `history_ms`.
 
 **Test.** `stalled_client_does_not_expire_the_cursor_of_another` fails without the fix, and `tests/open_bugs/fixed_2607_stalled_client_expires_cursor_on_leaf.py` without the second.
+
+**Expected failure.** `tests/open_bugs/bug_2607_version_8_stalled_client_expires_cursor.py`.

@@ -10,3 +10,5 @@ Treating a path that equals the default as the default was rejected: a program w
 **Test.** `test_client_finds_the_socket_directory_that_a_later_daemon_creates` gives each driver its own `/run`. It failed in all libraries except Python without the fix.
 
 **Remaining.** A Rust program that passes `get_default_socket_path()` selects the path once. The commands did too, until [bug 4304](bug-4304-commands-select-default-socket-once.md).
+
+**Expected failure.** `test_rust_program_that_passes_the_default_path_finds_the_socket_directory`.

@@ -74,4 +74,4 @@ The daemon states it at each admission, and its own value once the generation ha
 
 **Cost.** A cold start soon after a decrease has no leader for the old value. A daemon whose two values differ submits one more record after its admission.
 
-**Test.** `test_founding_with_a_lower_limit_waits_for_the_earlier_one` replaces the script of the expected failure. Both of its cases fail without the fix.
+**Test.** `test_founding_with_a_lower_limit_waits_for_the_earlier_one` replaces the script of the expected failure. Its cases `restart` and `reboot` fail without the fix. `new_machine`, which has no state file, is an expected failure.

@@ -11,3 +11,5 @@
 **Open.** `wait` and `hosts` do not report a host that never reloads, and so still has no rules.
 
 **Test.** `last_host_cannot_reload_without_the_rules_that_the_others_have_introduced` fails without the fix.
+
+**Expected failure.** `wait_fails_on_a_host_that_has_missed_the_introduction_of_rules`.

@@ -35,4 +35,5 @@ Dropping the rule after a generation's first quorum was not built, because that 
 
 - Seed 50003654 disconnected a daemon that had returned in time. It passes on cd8798c, with and without bulk clients. The cause was never traced, so the seed may only take another course now.
 - A lossy flat ring of hundreds can form more slowly than `removal_timeout`, and then disconnects early clients (`lossy-formation.md`). That showed in 2 of 26 variants of seed 8000674, each of which takes about a minute. They were not rerun.
-- A majority waits `removal_timeout` for a crashed ring of one (`simulator.md`). That was not rerun either.
+
+**A majority waits `removal_timeout` for a crashed ring of one** (`simulator.md`). `majority_does_not_wait_for_the_crashed_only_member_of_its_ring` is the expected failure, with `ring_size = 1`. A founder's crash 2 ms after its quorum cost only 1.3 s in a cluster without clients.

@@ -18,3 +18,5 @@
 **Cost.** With fewer than eight clients on each daemon, the window no longer limits a restart of all of them.
 
 **Test.** `views_of_a_few_members_of_many_groups_do_not_keep_the_window_small` fails without the limit.
+
+**Expected failure.** `views_of_eight_members_of_many_groups_do_not_keep_the_window_small` shows the open rest in the window alone.

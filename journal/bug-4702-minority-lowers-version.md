@@ -13,3 +13,5 @@
 **Open.** If the outdated daemon is itself the founder, or the quorum needs its vote, the generation has version 8. It rises again once every daemon has `protocol_version = 9`.
 
 **Tests.** `restarted_majority_keeps_its_version_beside_an_outdated_minority` and `fixed_4462_refused_host_lowers_version.py` fail without the fix.
+
+**Expected failure.** `restarted_majority_keeps_its_version_beside_an_outdated_founder`.

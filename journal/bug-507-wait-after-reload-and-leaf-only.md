@@ -13,3 +13,5 @@
 **Cost.** One item to all daemons whenever that count changes.
 
 **Tests.** `reloads::daemon_learns_of_a_reload_whose_file_does_not_parse`, `reloads::damaged_file_reloads_no_other_daemon`, and `host_changes::ring_is_complete_without_a_leaf_only_host` in the simulator.
+
+**Expected failure.** `daemon_learns_of_a_reload_whose_file_has_lost_its_socket_path` shows the limit.

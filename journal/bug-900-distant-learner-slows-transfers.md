@@ -16,3 +16,5 @@ That alone did not pass the test, because no further learner starts while the gr
 
 **Test.** `ring_handover::distant_learner_does_not_delay_the_transfer_to_another`, which was an expected failure. It delays only the snapshot: with every datagram delayed, the simulated host got no transfer.
 On cfd4a48 the script held in 3 of 3 runs with 60,000 groups. The second host was a replica again after 1.2 to 1.3 s.
+
+**Expected failure.** `distant_learner_of_a_ring_of_one_does_not_delay_the_transfer_to_another` shows the limit: about 10 s, against 0.1 s with a ring of two.

@@ -40,9 +40,10 @@ def pytest_terminal_summary(terminalreporter):
 
 @pytest.fixture(scope="session")
 def artifacts():
-    """Builds the daemon, the Rust driver and the Rust dispatch table, and returns Cargo's message for each artifact."""
+    """Builds the daemon, the Rust driver and two Rust examples, and returns Cargo's message for each artifact."""
     # Another selection of packages or features would compile everything again after `cargo test --all-features`.
-    targets = ["--all-features", "--bin", "ordercast", "--example", "conformance_driver", "--example", "dispatch_table"]
+    examples = [f"--example={name}" for name in ("conformance_driver", "dispatch_table", "reconnect")]
+    targets = ["--all-features", "--bin", "ordercast", *examples]
     command = ["cargo", "build", "--message-format", "json-render-diagnostics", *targets]
     lines = subprocess.run(command, cwd=DIRECTORY.parents[1], stdout=subprocess.PIPE, check=True).stdout.splitlines()
     return [entry for entry in map(json.loads, lines) if entry["reason"] == "compiler-artifact"]

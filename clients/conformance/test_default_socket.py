@@ -1,5 +1,6 @@
 """The default socket path of a reconnecting connection."""
 
+import select
 import socket
 import subprocess
 import tempfile
@@ -70,5 +71,38 @@ def test_program_finds_the_socket_directory_that_a_later_daemon_creates(executab
             home_listener.close()
             service_listener.settimeout(TIMEOUT)
             service_listener.accept()[0].close()
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize(
+    "is_directory_early",
+    [True, pytest.param(False, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 2714"))],
+)
+def test_rust_program_that_passes_the_default_path_finds_the_socket_directory(executables, is_directory_early):
+    """The example `reconnect` passes `get_default_socket_path()`, and exits after 2.5 s of failed attempts."""
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/.ordercast.sock", family=socket.AF_UNIX) as home_listener,
+        socket.create_server(f"{directory}/service.sock", family=socket.AF_UNIX) as service_listener,
+        subprocess.Popen(
+            [*create_command_prefix(directory), "sh", "-c", 'echo && read -r _ && exec "$0"', executables["reconnect"]],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        ) as process,
+    ):
+        try:
+            process.stdout.readline()
+            if is_directory_early:
+                link_service_socket(process, service_listener.getsockname())
+            process.stdin.write(b"\n")
+            process.stdin.close()
+            if not is_directory_early:
+                home_listener.settimeout(TIMEOUT)
+                with home_listener.accept()[0]:
+                    link_service_socket(process, service_listener.getsockname())
+                home_listener.close()
+            readable, _, _ = select.select([service_listener, process.stdout], [], [], TIMEOUT)
+            assert service_listener in readable, "the program has never tried the service's socket"
         finally:
             process.kill()

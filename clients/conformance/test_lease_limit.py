@@ -8,6 +8,8 @@ import pytest
 from support import Candidate, wait_until
 
 LONG_LEASE, SHORT_LEASE = 6, 0.2
+# A stall of the machine can outlast the term, so the test may pass.
+BUG_317 = pytest.mark.xfail(raises=AssertionError, reason="bug 317: no state file has the earlier limit")
 
 
 def elect_candidate(connection, lease):
@@ -40,18 +42,20 @@ def check_successor_waits(cluster, lease, restart_majority):
                 assert leader.get_fencing_token("dispatch") is None
 
 
-@pytest.mark.parametrize("is_reboot", [False, True], ids=["restart", "reboot"])
-def test_founding_with_a_lower_limit_waits_for_the_earlier_one(start_cluster, is_reboot):
+@pytest.mark.parametrize("restart_kind", ["restart", "reboot", pytest.param("new_machine", marks=BUG_317)])
+def test_founding_with_a_lower_limit_waits_for_the_earlier_one(start_cluster, restart_kind, monkeypatch, tmp_path):
     cluster = start_cluster(3, max_lease=LONG_LEASE)
 
     def restart_majority():
         for index in (1, 2):
             cluster.replace_settings(index, f"max_lease_ms = {1000 * LONG_LEASE}", "max_lease_ms = 200")
             cluster.kill_daemon(index)
-            if is_reboot:
+            if restart_kind != "restart":
                 socket_path = Path(cluster.socket_paths[index])
                 for path in socket_path.parent.glob(f"{socket_path.name}.*"):
                     path.unlink()
+        if restart_kind == "new_machine":
+            monkeypatch.setenv("ORDERCAST_STATE_DIRECTORY", str(tmp_path))
         for index in (1, 2):
             cluster.restart_daemon(index)
 

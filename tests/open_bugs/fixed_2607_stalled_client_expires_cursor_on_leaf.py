@@ -1,34 +1,8 @@
-"""A stalled client must not make another client's cursor expire in their leaf's restart.
+"""A stalled client must not make another client's cursor expire in their leaf's restart."""
 
-`history_bytes` holds about 7 s of the traffic. The stalled client takes no backlog file, and the control has none.
-"""
+from functools import partial
 
-import signal
-import time
-
-from cluster import Cluster, connect_client, list_ring_members
 from harness import run_script
-from socket_client import encode_send, encode_subscribe
+from leaf_restart import check_leaf_restart
 
-
-def check_promise(executable, is_control):
-    cluster = Cluster(executable, 4, "ring_size = 3\nlimits.history_bytes = 8_000_000").start_cluster()
-    leaf, sender = cluster.wait_for_role("leaf")[0], connect_client(list_ring_members(0)[0])
-    stalled_client = connect_client(leaf)
-    stalled_client.confirm_requests(encode_subscribe([] if is_control else ["bulk"]))
-    sender.send_backlog("bulk", 6)
-    cursor = connect_client(leaf).fetch_cursor()
-    cluster.signal_daemons([leaf], signal.SIGTERM)
-    sender.confirm_requests(encode_send("truck/1", b"update"))
-    started_at = time.monotonic()
-    while cluster.processes[leaf].poll() is None:
-        sender.send_backlog("other", 1)
-        time.sleep(1)
-    stop_duration_s = time.monotonic() - started_at
-    cluster.start_daemons([leaf])
-    cluster.wait_until_complete()
-    replayed_count, gap = connect_client(leaf).replay_group("truck/1", cursor)
-    return replayed_count == 1 and not gap, f"the stop took {stop_duration_s:.0f} s; {replayed_count = }, {gap = }"
-
-
-run_script(check_promise)
+run_script(partial(check_leaf_restart, 9))

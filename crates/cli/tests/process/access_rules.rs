@@ -2,7 +2,7 @@
 
 use ordercast_daemon::admin::State;
 
-use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value};
+use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value, wait_until};
 
 const RULES: &str = "access=[{ join = ['depot/'] }]";
 
@@ -41,6 +41,23 @@ fn reload_refuses_a_rule_that_is_cut_off_before_its_uids() {
     run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["uids and gids", "cut off"]);
 }
 
+/// An open rest of bug 1025. No majority of the hosts has rules.
+#[test]
+#[should_panic(expected = "the reload has removed all rules")]
+fn reload_refuses_a_file_that_is_cut_off_before_the_only_rules_of_the_cluster() {
+    let cluster = TestCluster::start(3, &[]);
+    let path = cluster.get_config_path(0);
+    let truncated_text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("{truncated_text}[[access]]\njoin = ['depot/']\nsend = ['depot/']\n")).unwrap();
+    cluster.run_command(0, &["reload"], b"");
+    let send_message = |group| run_command(&mut cluster.build_command(0, &["send", group, "-m", "x"]), b"");
+    send_message("depot/1").expect_success();
+    assert!(!send_message("truck/1").status.success(), "the rules have no effect");
+    std::fs::write(&path, truncated_text).unwrap();
+    run_command(&mut cluster.build_command(0, &["reload"]), b"");
+    assert!(!send_message("truck/1").status.success(), "the reload has removed all rules");
+}
+
 #[test]
 fn daemon_neither_reloads_nor_restarts_without_its_rules() {
     let mut cluster = TestCluster::start(3, &[RULES]);
@@ -56,6 +73,24 @@ fn daemon_neither_reloads_nor_restarts_without_its_rules() {
     cluster.edit_config(2, |config| config.access = Some(Vec::new()));
     cluster.run_command(2, &["reload"], b"");
     cluster.wait_for_status(2, "the admission", |report| report.status.state == State::Active);
+}
+
+/// The open rest of bug 4041.
+#[test]
+#[should_panic(expected = "wait has ignored the host without rules")]
+fn wait_fails_on_a_host_that_has_missed_the_introduction_of_rules() {
+    let cluster = TestCluster::start(5, &[]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| config.access = Some(Vec::new()));
+        cluster.run_command(index, &["reload"], b"");
+    }
+    // The refusal of host 4 shows that the generation requires rules.
+    wait_until("the refusal of the reload", || {
+        !run_command(&mut cluster.build_command(4, &["reload"]), b"").status.success()
+    });
+    cluster.run_command(0, &["wait"], b"");
+    let outcome = run_command(&mut cluster.build_command(3, &["wait", "--timeout", "30s"]), b"");
+    assert!(!outcome.status.success(), "wait has ignored the host without rules");
 }
 
 /// Bug 4041.

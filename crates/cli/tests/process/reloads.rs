@@ -49,6 +49,20 @@ fn daemon_learns_of_a_reload_whose_file_does_not_parse() {
     }
 }
 
+/// The open rest of bug 507. The daemon does not listen at the default socket.
+#[test]
+#[should_panic(expected = "wait has ignored the failed reload")]
+fn daemon_learns_of_a_reload_whose_file_has_lost_its_socket_path() {
+    let cluster = TestCluster::start(1, &[]);
+    let path = cluster.get_config_path(0);
+    cluster.run_command(0, &["wait"], b"");
+    fs::write(&path, "na").unwrap();
+    let mut command = build_command(&["reload", "--config"]);
+    run_command(command.arg(&path).env("ORDERCAST_SOCKET", "absent.sock"), b"").expect_failure(&[]);
+    let outcome = run_command(&mut cluster.build_command(0, &["wait", "--timeout", "30s"]), b"");
+    assert!(!outcome.status.success(), "wait has ignored the failed reload");
+}
+
 #[test]
 fn damaged_file_reloads_no_other_daemon() {
     let cluster = TestCluster::start(1, &[]);

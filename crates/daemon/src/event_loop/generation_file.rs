@@ -294,6 +294,20 @@ mod tests {
         }
     }
 
+    /// An open rest of bug 2004. The other cluster's daemon has the inputs of one that has changed its socket.
+    #[test]
+    #[should_panic(expected = "the restart counts as a reboot")]
+    fn value_outlasts_the_start_of_another_cluster_with_the_same_key_and_names() {
+        let restart_beside_cluster = |other_key| {
+            let host = Host::new();
+            host.open_default_file().0.store_generation_record(RECORD).unwrap();
+            host.open_file("other.sock", "daemon", &[other_key]);
+            host.open_default_file().1
+        };
+        assert_eq!(restart_beside_cluster(OTHER_KEY), RECORD);
+        assert_eq!(restart_beside_cluster(KEY), RECORD, "the restart counts as a reboot");
+    }
+
     /// Bug 3215. A directory also keeps the name from root.
     #[test]
     fn value_is_inherited_and_invalidated_although_another_user_has_the_name() {

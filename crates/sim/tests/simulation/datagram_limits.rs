@@ -1,11 +1,15 @@
 //! Paths that lose every datagram above some size, and faults that must not be taken for that.
 
+use std::time::Duration;
+
 use ordercast_core::DatagramLimit;
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers,
+};
 
 fn has_max_bytes(cluster: &Cluster, max_bytes: Option<u16>) -> bool {
     let expected_limit = DatagramLimit { max_bytes, allows_offload: true };
@@ -97,4 +101,38 @@ fn slow_cpus_random_loss_and_full_queues_lower_no_limit() {
         let event = report.events.iter().find(|reported| matches!(reported.event, Event::PathLimit { .. }));
         assert_eq!(event.map(|reported| &reported.event), None, "seed = {seed}");
     }
+}
+
+/// Returns the longest wait of a message after every path was limited to `path_bytes`.
+fn measure_stall(path_bytes: usize) -> Duration {
+    let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(10) };
+    let mut loaded = LoadedCluster::start_workload(disable_followers(build_ring_parameters(5, 3)), workload);
+    let rule = LinkRule::impair_all(Filter::LargerThan(path_bytes), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    loaded.simulation.run_for(4 * SECOND);
+    loaded.finish_without_healing().get_max_wait(&[])
+}
+
+/// An open rest of bug 1056. The search refutes one size after the other.
+#[test]
+#[should_panic(expected = "a message has waited")]
+fn search_for_the_smallest_size_delays_no_message_by_1_s() {
+    assert!(measure_stall(1300) < SECOND, "the control has failed");
+    let max_wait = measure_stall(600);
+    assert!(max_wait < SECOND, "a message has waited {max_wait:?}");
+}
+
+/// An open rest of bug 1056.
+#[test]
+#[should_panic(expected = "one faulty path has lowered the size of all daemons")]
+fn faulty_path_to_one_leaf_keeps_the_size_of_other_daemons() {
+    let mut loaded = LoadedCluster::start_default(disable_followers(build_ring_parameters(5, 3)));
+    let ([faulty_leaf, other_leaf], simulation) = ([loaded.leaves[0], loaded.leaves[1]], &mut loaded.simulation);
+    assert!(has_max_bytes(&simulation.cluster, None));
+    let rule = LinkRule::impair_inbound(&[faulty_leaf], Filter::LargerThan(1200), BLOCKED);
+    simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    simulation.run_for(3 * SECOND);
+    let status = simulation.cluster.get_status(other_leaf);
+    assert_eq!(status.active_daemon_count, 5, "the faulty leaf is not served");
+    assert_eq!(status.datagram_limit.max_bytes, None, "one faulty path has lowered the size of all daemons");
 }

@@ -683,3 +683,24 @@ fn reply_of_a_restored_daemon_ends_no_later_generation() {
     simulation.run_for(5 * SECOND);
     assert!(simulation.cluster.is_open(client) && simulation.cluster.can_bind_connections(1));
 }
+
+/// Crashes one ring member of five hosts, and returns the time until the others have a ring without it.
+fn measure_outage_after_crash_of_member(ring_size: usize) -> Duration {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, ring_size));
+    simulation.run_for(2 * SECOND);
+    let member = simulation.cluster.list_ring_members()[0];
+    simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+    simulation.wait_until("the other hosts have a ring", 15 * SECOND, |cluster| {
+        let status = cluster.get_status((member + 1) % 5);
+        status.state == State::Active && status.active_daemon_count == 4
+    })
+}
+
+/// An open rest of bug 417.
+#[test]
+#[should_panic(expected = "the majority has waited")]
+fn majority_does_not_wait_for_the_crashed_only_member_of_its_ring() {
+    assert!(measure_outage_after_crash_of_member(3) < 3 * SECOND, "the control has failed");
+    let duration = measure_outage_after_crash_of_member(1);
+    assert!(duration < 3 * SECOND, "the majority has waited {duration:?}");
+}

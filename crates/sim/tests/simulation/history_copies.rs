@@ -248,8 +248,10 @@ fn daemon_keeps_its_history_across_incarnations() {
 }
 
 /// The 2 leaves accept no copy after 2.5 s without a quorum, and the copies take longer.
-fn restart_majority(are_leaves_leaf_only: bool) {
-    let mut simulation = Simulation::new(disable_followers(build_ring_parameters(5, 3)));
+fn restart_majority(protocol_version: u8, are_leaves_leaf_only: bool) {
+    let mut parameters = disable_followers(build_ring_parameters(5, 3));
+    parameters.settings.protocol_version = protocol_version;
+    let mut simulation = Simulation::new(parameters);
     (3..5).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = are_leaves_leaf_only);
     simulation.start_cluster(5);
     let mut cluster = FilledCluster::fill_history(simulation, 400);
@@ -266,13 +268,53 @@ fn restart_majority(are_leaves_leaf_only: bool) {
 /// Bug 2204.
 #[test]
 fn restart_of_a_majority_keeps_the_history() {
-    restart_majority(false);
+    [8, 9].into_iter().for_each(|protocol_version| restart_majority(protocol_version, false));
 }
 
 /// Bug 2204. The `leaf_only` daemons become replicas only after the stopping members have left the ring.
 #[test]
 fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts() {
-    restart_majority(true);
+    restart_majority(9, true);
+}
+
+/// An open rest of bug 2204.
+#[test]
+#[should_panic(expected = "Some(Lost)")]
+fn restart_of_a_majority_keeps_the_history_beside_leaf_only_hosts_at_version_8() {
+    restart_majority(8, true);
+}
+
+/// Restarts a leaf in the failure domain of one holder, and then the other holder. That domain then crashes.
+fn crash_domain_after_restarts(protocol_version: u8) {
+    let mut parameters = Parameters { failure_domain_count: 3, ..build_ring_parameters(18, 3) };
+    (parameters.settings.commit_copies, parameters.settings.protocol_version) = (2, protocol_version);
+    parameters.tuning.replica_count = Some(12);
+    let mut cluster = FilledCluster::start_cluster(parameters, 100);
+    let owners = cluster.list_storing_hosts();
+    assert_ne!(owners[0] % 3, owners[1] % 3, "one domain has both holders");
+    let domain = Vec::from_iter((owners[0] % 3..18).step_by(3));
+    let leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
+    cluster.simulation.run_for(17 * SECOND);
+    cluster.restart_daemons(&[leaves.into_iter().find(|leaf| domain.contains(leaf)).unwrap()]);
+    cluster.restart_daemons(&owners[1..]);
+    assert_eq!(cluster.list_storing_hosts().len(), 2);
+    cluster.simulation.cluster.restart_daemons(&domain);
+    cluster.simulation.run_for(SECOND);
+    cluster.simulation.wait_until_formed();
+    cluster.finish_with_complete_replay();
+}
+
+/// Bug 2602.
+#[test]
+fn history_survives_the_crash_of_a_failure_domain_after_restarts() {
+    crash_domain_after_restarts(9);
+}
+
+/// The open rest of bug 2602.
+#[test]
+#[should_panic(expected = "Some(Lost)")]
+fn history_survives_the_crash_of_a_failure_domain_after_restarts_at_version_8() {
+    crash_domain_after_restarts(8);
 }
 
 /// The open rest of bug 2204: a stopping leaf copies its history only after its removal has ended the quorum.

@@ -604,3 +604,95 @@ fn crashed_retiring_host_does_not_defer_a_list_with_an_active_added_host() {
     simulation.run_for(13 * SECOND);
     assert!(simulation.cluster.is_open(client), "the client was disconnected");
 }
+
+/// Hosts 3 and 4 replace hosts 1 and 2. Host 3 starts and crashes before host 4 starts. Returns whether a client stays.
+fn replace_hosts_in_turn(is_retiring_host_paused: bool) -> bool {
+    let mut simulation = form_partial_cluster(build_parameters(5), 3);
+    let client = simulation.cluster.connect_client(0, "client").unwrap();
+    (0..5).for_each(|host| simulation.cluster.change_hosts(host, &[0, 3, 4], &[0, 1, 2]).unwrap());
+    simulation.cluster.start_daemon(3);
+    simulation.run_for(2 * SECOND);
+    assert!(!simulation.cluster.get_status(0).is_host_list_current, "the adoption is not deferred");
+    let pause = is_retiring_host_paused.then(|| simulation.cluster.inject_fault(Fault::Pause(vec![2])));
+    simulation.run_for(600 * MILLISECOND);
+    pause.into_iter().for_each(|pause| simulation.cluster.heal_fault(pause));
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![3]));
+    simulation.run_for(SECOND);
+    simulation.cluster.start_daemon(4);
+    simulation.run_for(13 * SECOND);
+    simulation.cluster.is_open(client)
+}
+
+/// The open rest of bug 1611.
+#[test]
+#[should_panic(expected = "the client was disconnected")]
+fn pause_of_a_retiring_host_between_the_starts_of_two_added_ones_disconnects_nobody() {
+    assert!(replace_hosts_in_turn(false), "the control has failed");
+    assert!(replace_hosts_in_turn(true), "the client was disconnected");
+}
+
+/// Returns the time until a cluster of `host_count` hosts uses a list with one more, which is not running.
+fn measure_addition_of_absent_host(host_count: usize) -> Duration {
+    let mut simulation = form_partial_cluster(build_parameters(host_count + 1), host_count);
+    (0..host_count).for_each(|host| simulation.cluster.set_host_list(host, &list_hosts(0..host_count + 1)));
+    let has_adopted = |cluster: &Cluster| cluster.get_status(0).configured_daemon_count > host_count;
+    simulation.wait_until("the cluster adopts the list", 15 * SECOND, has_adopted)
+}
+
+/// Bug 1634, which is open. Both new lists tolerate the failure of 9 running hosts.
+#[test]
+#[should_panic(expected = "the adoption was deferred")]
+fn large_cluster_adopts_a_list_with_an_absent_host_at_once() {
+    assert!(measure_addition_of_absent_host(20) < 2 * SECOND, "the control has failed");
+    let duration = measure_addition_of_absent_host(21);
+    assert!(duration < 2 * SECOND, "the adoption was deferred for {duration:?}");
+}
+
+/// Hosts 4 to 6 retire and host 7 is added, but has not started. Returns whether a client outlasts two crashes.
+fn crash_hosts_during_deferral(paused_hosts: &[HostIndex]) -> bool {
+    let mut simulation = form_partial_cluster(build_parameters(8), 7);
+    let client = simulation.cluster.connect_client(0, "client").unwrap();
+    (0..8).for_each(|host| simulation.cluster.change_hosts(host, &[0, 1, 2, 3, 7], &list_hosts(0..7)).unwrap());
+    simulation.run_for(SECOND);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(paused_hosts.to_vec()));
+    simulation.run_for(600 * MILLISECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(4 * SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![2, 3]));
+    simulation.run_for(SECOND);
+    simulation.cluster.start_daemon(7);
+    simulation.run_for(13 * SECOND);
+    simulation.cluster.is_open(client)
+}
+
+/// The open rest of bug 1430.
+#[test]
+#[should_panic(expected = "the client was disconnected")]
+fn pause_of_all_retiring_hosts_does_not_end_the_wait_for_an_added_host() {
+    assert!(crash_hosts_during_deferral(&[6]), "the control has failed");
+    assert!(crash_hosts_during_deferral(&[4, 5, 6]), "the client was disconnected");
+}
+
+/// Restarts `restarted_hosts` after host 5 has reloaded a list without itself, and returns its label in the generation.
+fn restart_during_retirement(restarted_hosts: &[HostIndex]) -> String {
+    let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count: 3, ..build_parameters(6) });
+    let stop = simulation.cluster.inject_fault(Fault::Stop(restarted_hosts.to_vec()));
+    simulation.run_for(3 * SECOND);
+    let config = simulation.cluster.get_config_mut(5);
+    config.hosts.remove(5);
+    config.failure_domain.clear();
+    simulation.cluster.heal_fault(stop);
+    simulation.wait_until("host 5 is active", 15 * SECOND, |cluster| cluster.get_status(5).state == State::Active);
+    simulation.run_for(SECOND);
+    simulation.cluster.get_status(5).failure_domain
+}
+
+/// The open rest of bug 1029.
+#[test]
+#[should_panic(expected = "the host has lost its failure domain")]
+fn retiring_host_keeps_its_failure_domain_in_a_new_generation() {
+    let failure_domain = restart_during_retirement(&[5]);
+    assert_ne!(failure_domain, "", "the control has failed");
+    assert_eq!(restart_during_retirement(&list_hosts(0..6)), failure_domain, "the host has lost its failure domain");
+}

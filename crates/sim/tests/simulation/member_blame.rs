@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ordercast_sim::{Fault, Filter, HostSet, Impairment, LinkRule, Parameters, Trigger, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Trigger, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -103,6 +103,32 @@ fn assert_member_with_the_token_leaves(lost_kind: &'static str) {
         simulation.cluster.heal_all_faults();
         loaded.finish_run().assert_only_affected(&[member]);
     }
+}
+
+/// One member loses every token that it sends until the ring reforms, and `ping_loss` of its pings. Returns that member,
+/// and the excluded or suspended hosts.
+fn lose_outbound_tokens(ping_loss: f64) -> (HostIndex, BTreeSet<HostIndex>) {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, 5));
+    let (member, simulation) = (loaded.ring[2], &mut loaded.simulation);
+    let rules = [("Token", BLOCKED), ("Ping", Impairment::Loss(ping_loss))]
+        .map(|(kind, loss)| LinkRule::impair_outbound(&[member], Filter::Kind(kind), loss));
+    let epoch = simulation.cluster.get_status(member).ring_epoch;
+    let loss = simulation.cluster.inject_fault(Fault::Links(rules.into()));
+    simulation.wait_until("a member has left the ring", 2 * SECOND, |cluster| {
+        (0..7).map(|host| cluster.get_status(host)).any(|status| status.ring_epoch > epoch && status.ring.len() < 5)
+    });
+    simulation.cluster.heal_fault(loss);
+    (member, loaded.finish_run().list_blamed_hosts())
+}
+
+/// The open rest of bug 2205.
+#[test]
+#[should_panic(expected = "a healthy member was excluded")]
+fn member_that_loses_its_tokens_and_no_ping_does_not_blame_its_successor() {
+    let (member, blamed_hosts) = lose_outbound_tokens(0.5);
+    assert_eq!(blamed_hosts, BTreeSet::from([member]), "the control has failed");
+    let (member, blamed_hosts) = lose_outbound_tokens(0.0);
+    assert_eq!(blamed_hosts, BTreeSet::from([member]), "a healthy member was excluded");
 }
 
 #[test]

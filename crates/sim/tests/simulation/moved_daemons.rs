@@ -1,5 +1,7 @@
 //! A daemon that moves to another machine, and returns to the generation file of the first one. See bug 2004.
 
+use std::time::Duration;
+
 use ordercast_core::GenerationRecord;
 use ordercast_core::status::State;
 use ordercast_sim::{Fault, HostIndex, Simulation};
@@ -18,7 +20,8 @@ fn move_daemon(simulation: &mut Simulation, host: HostIndex, record: Option<Gene
 }
 
 /// Five ring members of 11 hosts are cut off. The others restart or reboot, and form a generation with the moved daemon.
-fn check_return(protocol_version: u8, is_earlier_move: bool, is_reboot: bool) {
+/// With `is_paused`, those members are paused until the moved daemon returns.
+fn check_return(protocol_version: u8, is_earlier_move: bool, is_reboot: bool, is_paused: bool) {
     let mut parameters = build_parameters(11);
     parameters.settings.protocol_version = protocol_version;
     let mut simulation = Simulation::form_cluster(parameters);
@@ -29,6 +32,7 @@ fn check_return(protocol_version: u8, is_earlier_move: bool, is_reboot: bool) {
     let early_record = is_earlier_move.then(|| move_daemon(&mut simulation, moved_host, None));
     let old_sender = send_periodically(&mut simulation, &minority, 3 * SECOND)[0];
     let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
+    let pause = is_paused.then(|| simulation.cluster.inject_fault(Fault::Pause(minority.clone())));
     if is_reboot {
         simulation.cluster.reboot_hosts(&others);
     } else {
@@ -47,6 +51,7 @@ fn check_return(protocol_version: u8, is_earlier_move: bool, is_reboot: bool) {
     simulation.cluster.heal_fault(partition);
     simulation.cluster.inject_fault(Fault::Partition([&minority[..], &[moved_host]].concat()));
     move_daemon(&mut simulation, moved_host, Some(old_record));
+    pause.into_iter().for_each(|pause| simulation.cluster.heal_fault(pause));
     if simulation.cluster.is_open(old_sender) {
         simulation.cluster.send_message(old_sender, Service::Agreed, &["g0"], 10);
     }
@@ -57,12 +62,12 @@ fn check_return(protocol_version: u8, is_earlier_move: bool, is_reboot: bool) {
 
 #[test]
 fn daemon_that_moves_during_a_partition_and_returns_revives_no_generation() {
-    [8, 9].into_iter().for_each(|protocol_version| check_return(protocol_version, false, false));
+    [8, 9].into_iter().for_each(|protocol_version| check_return(protocol_version, false, false, false));
 }
 
 #[test]
 fn daemon_that_returns_after_an_earlier_move_revives_no_generation() {
-    check_return(9, true, false);
+    check_return(9, true, false, false);
 }
 
 /// Bug 4950. Host 3 has the only record, and host 4 stays down.
@@ -84,12 +89,42 @@ fn restarts_of_a_further_host_do_not_postpone_a_founding() {
 #[test]
 #[should_panic(expected = "P10.1")]
 fn daemon_that_returns_after_an_earlier_move_revives_no_generation_of_version_8() {
-    check_return(8, true, false);
+    check_return(8, true, false, false);
 }
 
 /// The founders have the inputs of a first start.
 #[test]
 #[should_panic(expected = "P10.1")]
 fn daemon_that_moves_while_the_other_founders_reboot_revives_no_generation() {
-    check_return(9, false, true);
+    check_return(9, false, true, false);
+}
+
+/// The old generation's timeout does not count its pause, so it outlasts the founders' wait.
+#[test]
+#[should_panic(expected = "P10.1")]
+fn daemon_that_moves_during_a_pause_of_the_ring_revives_no_generation() {
+    check_return(9, false, false, true);
+}
+
+/// Of three hosts, one restarts, one stays down, and one restarts or reboots. Returns the time until a founding.
+fn measure_founding_beside_silent_host(is_reboot: bool) -> Duration {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    simulation.run_for(SECOND);
+    simulation.cluster.inject_fault(Fault::PowerLoss(vec![2]));
+    simulation.cluster.restart_daemons(&[0]);
+    if is_reboot {
+        simulation.cluster.reboot_hosts(&[1]);
+    } else {
+        simulation.cluster.restart_daemons(&[1]);
+    }
+    simulation.wait_until("a new generation", 15 * SECOND, |cluster| cluster.get_status(0).state == State::Active)
+}
+
+/// The founders cannot distinguish that reboot from a move.
+#[test]
+#[should_panic(expected = "the founding has waited")]
+fn restarted_and_rebooted_hosts_found_at_once_beside_a_silent_one() {
+    assert!(measure_founding_beside_silent_host(false) < 3 * SECOND, "the control has failed");
+    let duration = measure_founding_beside_silent_host(true);
+    assert!(duration < 3 * SECOND, "the founding has waited {duration:?}");
 }

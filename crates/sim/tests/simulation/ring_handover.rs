@@ -749,3 +749,35 @@ fn late_member_of_a_stopping_majority_is_replaced_by_a_leaf_only_host() {
 fn late_member_of_a_stopping_majority_is_reported_as_stopped() {
     assert_eq!(LATE_MEMBER_CASES.map(restart_majority_with_late_member), [0; 5], "a stop was reported as a failure");
 }
+
+/// The ring has `member_count` members while hosts 1 and 2 are down. Host 1 returns with a delay on its snapshot, and
+/// host 2 one second later. Returns the time until that is on the ring.
+fn measure_promotion_beside_distant_learner(member_count: usize) -> Duration {
+    let mut simulation = Simulation::new(build_parameters(5));
+    for host in 0..5 {
+        let tuning = &mut simulation.cluster.get_config_mut(host).tuning;
+        (tuning.max_membership_count, tuning.is_leaf_only) = (50_000, host >= member_count + 2);
+    }
+    simulation.start_cluster(5);
+    simulation.run_for(2 * SECOND);
+    fill_group_table(&mut simulation, 0);
+    let stops = [1, 2].map(|host| simulation.cluster.inject_fault(Fault::Stop(vec![host])));
+    wait_for_exits(&mut simulation, &[1, 2], 5 * SECOND);
+    assert_eq!(simulation.cluster.list_ring_members().len(), member_count);
+    let delay = Impairment::Delay { probability: 1.0, min: 230 * MILLISECOND, max: 230 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&[1], Filter::Kind("TransferDown"), delay);
+    simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    simulation.cluster.heal_fault(stops[0]);
+    simulation.run_for(SECOND);
+    simulation.cluster.heal_fault(stops[1]);
+    simulation.wait_until("host 2 is on the ring", 30 * SECOND, |cluster| cluster.list_ring_members().contains(&2))
+}
+
+/// The open rest of bug 900.
+#[test]
+#[should_panic(expected = "the promotion has taken")]
+fn distant_learner_of_a_ring_of_one_does_not_delay_the_transfer_to_another() {
+    assert!(measure_promotion_beside_distant_learner(2) < 2 * SECOND, "the control has failed");
+    let duration = measure_promotion_beside_distant_learner(1);
+    assert!(duration < 2 * SECOND, "the promotion has taken {duration:?}");
+}

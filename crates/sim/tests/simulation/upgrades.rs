@@ -266,6 +266,28 @@ fn one_outdated_file_does_not_lower_the_version_of_the_other_files() {
     wait_for_version(&mut simulation, &Vec::from_iter(0..HOST_COUNT), NEXT_VERSION);
 }
 
+/// Starts every host, and returns the generation's version. Only `outdated_host` has missed the raise.
+fn start_beside_outdated_host(outdated_host: HostIndex) -> u8 {
+    let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
+    for host in 0..HOST_COUNT {
+        let config = simulation.cluster.get_config_mut(host);
+        let version = if host == outdated_host { OLD_VERSION } else { NEXT_VERSION };
+        (config.settings.protocol_version, config.tuning.max_founding_version) = (version, version);
+        config.tuning.last_protocol_version = version;
+    }
+    simulation.start_cluster(HOST_COUNT);
+    simulation.run_for(SECOND);
+    simulation.cluster.get_status(1).settings.protocol_version
+}
+
+/// The open rest of bug 4702. Host 0 is the founder.
+#[test]
+#[should_panic(expected = "one outdated host has lowered the version")]
+fn restarted_majority_keeps_its_version_beside_an_outdated_founder() {
+    assert_eq!(start_beside_outdated_host(HOST_COUNT - 1), NEXT_VERSION);
+    assert_eq!(start_beside_outdated_host(0), NEXT_VERSION, "one outdated host has lowered the version");
+}
+
 /// Bug 4323. Neither version has a majority of the files.
 #[test]
 fn cold_start_in_the_middle_of_a_raise_founds_a_cluster() {

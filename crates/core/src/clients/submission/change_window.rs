@@ -100,6 +100,15 @@ mod tests {
     /// Returns the changes that each of 6 round trips admits for waiting connections. In each, every one of
     /// `other_daemon_count` daemons has as many, in groups of 100 members. `recipient_count` connections share their views.
     fn count_admissions(other_daemon_count: usize, recipient_count: usize) -> Vec<usize> {
+        count_admissions_beside_views(|change_count| change_count * other_daemon_count / 4, 100, recipient_count)
+    }
+
+    /// `count_views` maps this daemon's changes of a round trip to its views of groups with `member_count` members.
+    fn count_admissions_beside_views(
+        count_views: impl Fn(usize) -> usize,
+        member_count: usize,
+        recipient_count: usize,
+    ) -> Vec<usize> {
         let mut window = ChangeWindow::default();
         window.set_daemon_count(400);
         let admit_change =
@@ -107,8 +116,8 @@ mod tests {
         let mut admitted_count = (0..10_000).filter(|_| admit_change(&mut window)).count();
         let run_round_trip = |_| {
             let change_count = std::mem::take(&mut admitted_count);
-            (0..change_count * other_daemon_count / 4)
-                .for_each(|index| window.record_foreign_change((index % recipient_count) as u64, 100));
+            (0..count_views(change_count))
+                .for_each(|index| window.record_foreign_change((index % recipient_count) as u64, member_count));
             for _ in 0..change_count {
                 window.confirm_changes(1);
                 while window.take_waiting_id().is_some() {
@@ -129,6 +138,14 @@ mod tests {
     #[test]
     fn views_of_a_few_members_of_many_groups_do_not_keep_the_window_small() {
         assert_eq!(count_admissions(399, 4), [2, 4, 8, 16, 32, 64]);
+    }
+
+    /// The open rest of bug 4522. The other daemons have only 8 changes in a round trip, and this one sees all of them.
+    #[test]
+    #[should_panic(expected = "the window has not grown")]
+    fn views_of_eight_members_of_many_groups_do_not_keep_the_window_small() {
+        assert_eq!(count_admissions_beside_views(|_| 8, 2, 4)[5], 64);
+        assert_eq!(count_admissions_beside_views(|_| 8, 2, 8)[5], 64, "the window has not grown");
     }
 
     #[test]

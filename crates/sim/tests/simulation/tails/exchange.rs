@@ -28,10 +28,27 @@ impl Setup {
     }
 }
 
+fn start_at_version(protocol_version: u8) -> Setup {
+    Setup::with_parameters(|parameters| parameters.settings.protocol_version = protocol_version)
+}
+
 /// Bug 2500. No change lists a non-voter as active, so its vote does not lower the cut.
 #[test]
 fn non_voter_that_lacks_the_last_change_fetches_the_tail() {
-    let mut setup = Setup::with_parameters(|parameters| parameters.configured_host_count = 8);
+    check_non_voter_without_last_change(9);
+}
+
+/// The open rest of bug 2500.
+#[test]
+#[should_panic(expected = "before the active daemon d8 had received its payload")]
+fn non_voter_that_lacks_the_last_change_gets_the_tail_at_version_8() {
+    check_non_voter_without_last_change(8);
+}
+
+fn check_non_voter_without_last_change(protocol_version: u8) {
+    let mut setup = Setup::with_parameters(|parameters| {
+        (parameters.settings.protocol_version, parameters.configured_host_count) = (protocol_version, 8)
+    });
     let pause = setup.simulation.cluster.inject_fault(Fault::Pause(vec![setup.leaves[1]]));
     setup.send_message(0, "g0");
     setup.simulation.run_for(40 * MILLISECOND);
@@ -47,8 +64,10 @@ fn non_voter_that_lacks_the_last_change_fetches_the_tail() {
 }
 
 /// Leaf 5 is cut off with an unreleased message. 2.5 s later, only leaves 0 and 1 get the release of another.
-fn start_with_suspended_leaf() -> Setup {
-    let mut setup = start_with_held_message();
+fn start_with_suspended_leaf(protocol_version: u8) -> Setup {
+    let mut setup = start_at_version(protocol_version);
+    setup.block_acknowledgements(5..6);
+    setup.send_message(0, "g0");
     let partition = setup.simulation.cluster.inject_fault(Fault::Partition(vec![setup.leaves[5]]));
     setup.simulation.run_for(2500 * MILLISECOND);
     setup.send_message_without_release(2..5);
@@ -61,12 +80,19 @@ fn start_with_suspended_leaf() -> Setup {
 /// Bug 2503. The restarted daemons found a generation with leaf 5, which is then the only voter with a past.
 #[test]
 fn active_survivors_replace_the_cut_of_a_suspended_daemon() {
-    assert_eq!(start_with_suspended_leaf().finish_run().0[2..5], [2; 3]);
+    assert_eq!(start_with_suspended_leaf(9).finish_run().0[2..5], [2; 3]);
+}
+
+/// The open rest of bug 2503.
+#[test]
+#[should_panic(expected = "P7.4: the tail")]
+fn active_survivors_replace_the_cut_of_a_suspended_daemon_at_version_8() {
+    assert_eq!(start_with_suspended_leaf(8).finish_run().0[2..5], [2; 3]);
 }
 
 #[test]
 fn active_survivors_replace_a_cut_that_was_committed_during_their_partition() {
-    let mut setup = start_with_suspended_leaf();
+    let mut setup = start_with_suspended_leaf(9);
     let partition = setup.simulation.cluster.inject_fault(Fault::Partition(setup.leaves[2..5].to_vec()));
     setup.simulation.run_for(4 * SECOND + 500 * MILLISECOND);
     setup.simulation.cluster.heal_fault(partition);
@@ -83,6 +109,15 @@ fn count_messages_of_a_minority(mut setup: Setup) -> Vec<usize> {
 #[test]
 fn survivors_without_a_majority_deliver_the_releases_that_one_of_them_knows() {
     assert_eq!(count_messages_of_a_minority(Setup::new()), [1; 4]);
+}
+
+/// An open rest of bug 109.
+#[test]
+#[should_panic(expected = "the survivors differ")]
+fn survivors_without_a_majority_deliver_the_known_releases_at_version_8() {
+    let message_counts = count_messages_of_a_minority(start_at_version(8));
+    assert_eq!(message_counts[..2], [1; 2]);
+    assert_eq!(message_counts, [1; 4], "the survivors differ");
 }
 
 /// The client of leaf 2 is a subscriber.
@@ -194,10 +229,21 @@ fn non_voters_find_each_other_through_a_restarted_host() {
     assert_eq!(survivor_indexes.map(|index| message_counts[index]), [1; 4]);
 }
 
-/// The other survivors have given their notices when leaf 5 continues.
 #[test]
 fn paused_survivor_fetches_the_payloads_of_the_cut() {
-    let mut setup = Setup::new();
+    check_paused_survivor(9);
+}
+
+/// An open rest of bug 109.
+#[test]
+#[should_panic(expected = "P7.3: the tail")]
+fn paused_survivor_gets_the_payloads_of_the_cut_at_version_8() {
+    check_paused_survivor(8);
+}
+
+/// The other survivors have given their notices when leaf 5 continues.
+fn check_paused_survivor(protocol_version: u8) {
+    let mut setup = start_at_version(protocol_version);
     setup.block_streams(5..6);
     assert!(setup.simulation.cluster.send_message(setup.clients[0], Service::Safe, &["g0"], 100_000));
     setup.send_message(0, "g0");
