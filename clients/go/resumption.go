@@ -176,7 +176,7 @@ func (r *resumption) submitRequests(c *channel, sends *sendLog) error {
 			return errReconnecting
 		case len(r.changes) > 0 && r.changes[0].sendID <= sends.getNextSubmittedID():
 			r.dueRequest.frame, r.changes = r.changes[0].frame, r.changes[1:]
-		case c.hasSubscribed && !c.hasProgress && r.start == StartNow():
+		case c.hasSubscribed && !c.hasProgress && r.start.kind != startAfter:
 			// Without a cursor, the next connection could miss a message that is sent now, and the replies to it.
 			return errAwaitingCursor
 		default:

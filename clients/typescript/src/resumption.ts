@@ -122,7 +122,7 @@ export class Resumption implements PendingFrames {
       memberships.recordJoin(group);
     }
     this.#isSubscribed = targets.length > 0;
-    this.#firstHeldId = this.#isSubscribed && this.start === "now" ? 0 : Infinity;
+    this.#firstHeldId = this.#isSubscribed && (this.start === "now" || this.start === "oldest") ? 0 : Infinity;
     if (this.#isSubscribed) this.#openingFrames.push(encodeResubscribe(this.start, targets, leaveIds));
     else this.start = "now";
     this.isReplaying = this.start !== "now";

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 from . import _codec
 from ._election import GROUP_SUFFIX
 from ._errors import RefusedError
-from ._events import Message, Refusal, Start, Target
+from ._events import Cursor, Message, Refusal, Start, Target
 from ._memberships import Memberships
 from ._send_log import SendLog
 from ._session import Session
@@ -49,7 +49,7 @@ class Resumption:
         """Whether it has a replay, and the `Progress` that ends it is not taken."""
         # Whether it has subscribed, so that it gets a cursor even while its groups are idle.
         self._is_subscribed = False
-        # The id of the first send after the current connection's subscription, if that has no start in the past.
+        # The id of the first send after the current connection's subscription, if that starts without a cursor.
         self._first_held_id: int | None = None
         # The leaves without a view. The messages up to that view are still due.
         self._unanswered_leaves: dict[Target, _Leave] = {}
@@ -78,7 +78,7 @@ class Resumption:
         self.changes += (Change(sends.next_send_id, _codec.encode_change(target, True)) for target in elections)
         self._is_subscribed, self.start = bool(targets), self.start if targets else None
         self.is_replaying = self.start is not None
-        self._first_held_id = 0 if targets and self.start is None else None
+        self._first_held_id = 0 if targets and not isinstance(self.start, Cursor) else None
         self.opening_frames = deque([_codec.encode_subscribe(self.start, targets, leave_ids)] if targets else [])
         if sends.predecessor_frame is not None:
             self.opening_frames.append(sends.predecessor_frame)

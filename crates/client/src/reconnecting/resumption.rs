@@ -142,7 +142,7 @@ impl Resumption {
     /// Whether the connection has subscribed, but its successor would have no point to continue from. A send must wait
     /// meanwhile, or the client could miss that message and the replies to it.
     pub fn is_awaiting_cursor(&self) -> bool {
-        self.is_subscribed && self.start == Start::Now && !self.has_progress
+        self.is_subscribed && !matches!(self.start, Start::After(_)) && !self.has_progress
     }
 
     pub fn is_change_queue_full(&self) -> bool {

@@ -143,7 +143,7 @@ final class Resumption implements PendingFrames {
       }
     }
     isSubscribed = !targets.isEmpty();
-    firstHeldId = isSubscribed && start == Start.NOW ? 0 : NO_ID;
+    firstHeldId = isSubscribed && (start == Start.NOW || start == Start.OLDEST) ? 0 : NO_ID;
     if (isSubscribed) {
       openingFrames.add(Frames.encodeResubscribe(start, targets, leaveIds));
     } else {
