@@ -11,6 +11,8 @@ The other half remains for the end of this connection. It continues after the ea
 
 **Cost and limits.** Up to one more receive limit of memory during such a replay, plus 2.5 MiB on a socket. A backlog above that size delays the read-ahead until the reader has received the excess.
 
+This fix caused [4970](bug-4970-read-ahead-evicts-fast-reader.md) and [4973](bug-4973-read-ahead-blocks-event-loop.md), which changed when the libraries read ahead.
+
 **Wrong guess.** The first test waited for the reader's join view, which was assumed to follow the replay. It passed without the fix in four libraries.
 
 **Tests.** `test_replay_is_read_while_the_reader_receives_its_backlog` and `test_restart_during_a_replay_behind_a_backlog_loses_nothing` run in every library.

@@ -10,7 +10,7 @@
 
 **Options not taken.** A background reconnection does not fit Rust and Python, whose state belongs to the caller. A wait for several attempts would block an event loop throughout an outage. One attempt ends at once, unless a daemon accepts the connection and does not answer.
 
-**Cost and limits.** Such a receive can exceed its timeout by 0.1 s, and in tokio and asyncio it blocks the event loop meanwhile. Go holds the connection's mutex. TypeScript cannot block, so it delays the event instead, and a shorter timeout ends that delay.
-A reader needs one receive between the daemon's return and the cursor's expiry. It needs two after a slower handshake, or if it polls without a backlog.
+**Cost and limits.** Such a receive can exceed its timeout by 0.1 s. At first it also blocked event loops ([4972](bug-4972-overdue-receive-blocks-event-loop.md)). Go holds the connection's mutex. TypeScript cannot block, so it delays the event instead, and a shorter timeout ends that delay.
+A reader needs one receive between the daemon's return and the cursor's expiry. It needs two after a slower handshake, if it polls without a backlog, or if it polls in Rust or C.
 
 **Tests.** `test_one_receive_after_a_long_job_reconnects` and `test_unanswered_handshake_does_not_block_the_backlog` run in every library.

@@ -11,7 +11,7 @@ import (
 // hangupCheckInterval is between two checks of Receive for the end of the connection behind its events.
 const hangupCheckInterval = 500 * time.Millisecond
 
-// handshakeWaitTimeout is how long an overdue check delays a backlog for the next connection's handshake.
+// handshakeWaitTimeout is how long an overdue check delays a backlog for an attempt that it has started.
 const handshakeWaitTimeout = 100 * time.Millisecond
 
 var (
@@ -43,6 +43,9 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 			return nil, err
 		}
 	}
+	if err := c.readAheadWhile(c.needsReplayReadAhead); err != nil {
+		return nil, err
+	}
 	c.applyOutcome()
 	switch {
 	case r.unreportedDenialCount > 0:
@@ -60,24 +63,21 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 	return c.pollEvent()
 }
 
-// reconnectBehindEvents advances a reconnection or a replay that the unreceived events have delayed since the last
-// check, or else the cursor could expire.
+// reconnectBehindEvents advances a reconnection that the unreceived events have delayed since the last check, or else
+// the cursor could expire.
 func (c *ReconnectingConnection) reconnectBehindEvents() error {
 	r, channel := c.resumer, c.channel.Load()
 	wasDisconnected, isOverdue := r.wasDisconnected, time.Since(r.hangupCheckedAt) >= 2*hangupCheckInterval
 	r.hangupCheckedAt = time.Now()
 	r.wasDisconnected = channel == nil && len(r.readAhead.entries) > 0 || channel != nil && channel.detectHangup()
 	if !r.wasDisconnected {
-		// The daemon evicts a reader that does not read its replay. Half of the queue remains for the connection's end.
-		return c.readAheadWhile(func() bool {
-			hasSpace := 2*r.readAhead.eventBytes < r.readAhead.maxEventBytes
-			return r.isReplaying && len(r.readAhead.entries) > 0 && hasSpace && !c.isDisconnected()
-		})
+		return nil
 	}
 	c.elections.endTerms()
 	if !wasDisconnected && !isOverdue {
 		return nil
 	}
+	earlierResult := c.connector.result
 	if err := c.readAheadWhile(c.isDisconnected); err != nil || !isOverdue || c.channel.Load() != nil {
 		return err
 	}
@@ -85,10 +85,20 @@ func (c *ReconnectingConnection) reconnectBehindEvents() error {
 	if c.connector.result == nil {
 		c.connector.startAttempt()
 	}
-	if r.readAhead.hasBacklog() {
+	if r.readAhead.hasBacklog() && c.connector.result != earlierResult {
 		c.connector.waitForAttempt(handshakeWaitTimeout)
 	}
 	return c.readAheadWhile(c.isDisconnected)
+}
+
+// needsReplayReadAhead returns whether to replace the received events, because the daemon evicts a reader that does not
+// read. Half of the queue remains for the connection's end. A candidate stops at the end of the replay, because Deposed
+// would not overtake the queue.
+func (c *ReconnectingConnection) needsReplayReadAhead() bool {
+	r := c.resumer
+	hasSpace := 2*r.readAhead.eventBytes < r.readAhead.maxEventBytes
+	return len(r.readAhead.entries) > 0 && hasSpace && !c.isDisconnected() &&
+		(r.isReplaying || r.start != StartNow() && len(c.elections.byGroup) == 0)
 }
 
 func (c *ReconnectingConnection) isDisconnected() bool {

@@ -34,8 +34,10 @@ const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 500;
 // Between two checks of a receive for the end of the connection behind its events.
 const HANGUP_CHECK_INTERVAL_MS = 500;
-// How long an overdue check delays a backlog for the next connection's handshake.
+// For how long after the start of an attempt an overdue check delays a backlog for its handshake.
 const HANDSHAKE_WAIT_TIMEOUT_MS = 100;
+// How long one receive reads a replay ahead, which blocks the event loop.
+const MAX_READ_AHEAD_DURATION_MS = 20;
 
 function isPermanentFailure(error: Error): boolean {
   return error instanceof RejectedError && (error.reason === "unsupported_version" || error.reason === "invalid_name");
@@ -56,6 +58,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   /** The application's cursor at the start of `close`, which discards events and can reconnect. */
   #finalCursor: Cursor | undefined;
   #isConnecting = false;
+  #attemptStartTime = 0;
   #retryTime = 0;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
   #retryTimer: NodeJS.Timeout | undefined;
@@ -170,6 +173,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     try {
       if (this.#resumption !== undefined && performance.now() >= this.#hangupCheckTime) this.#reconnectBehindEvents();
       if (this.#handshakeWaitDeadline !== undefined && this.#advanceAwaitedAttempt()) return undefined;
+      if (this.#resumption !== undefined) this.#readReplayAhead(this.#resumption);
       const event = this.#advanceToEvent();
       if (event !== undefined && event.type !== "message") this.#handleReceivedEvent(event);
       return event;
@@ -283,7 +287,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.listener.handleChange();
   }
 
-  /** Advances a reconnection or a replay that unreceived events have delayed, or the cursor could expire. */
+  /** Advances a reconnection that unreceived events have delayed, or the cursor could expire. */
   #reconnectBehindEvents(): void {
     const channel = this.#channel;
     const wasDisconnected = this.#wasDisconnected;
@@ -291,7 +295,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#hangupCheckTime = performance.now() + HANGUP_CHECK_INTERVAL_MS;
     this.#wasDisconnected = this.#member === undefined ? this.#events.first !== undefined : channel.hasHangup();
     if (this.#wasDisconnected) this.elections.endTerms();
-    else this.#readReplayAhead();
     if (!((wasDisconnected || isOverdue) && this.#wasDisconnected)) return;
     try {
       while (
@@ -305,7 +308,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     // The next receive can be as late, so this one makes a whole attempt.
     this.#retryTime = 0;
     if (this.#advanceAttempt() || !this.#events.hasBacklog) return;
-    this.#handshakeWaitDeadline = performance.now() + HANDSHAKE_WAIT_TIMEOUT_MS;
+    this.#handshakeWaitDeadline = this.#attemptStartTime + HANDSHAKE_WAIT_TIMEOUT_MS;
   }
 
   /** Returns whether the receives still wait for the attempt. */
@@ -318,12 +321,16 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
 
   /**
    * Replaces the events that the application has received from the queue, because the daemon evicts a reader that does
-   * not read its replay. Half of the queue remains for the end of this connection.
+   * not read. Half of the queue remains for the end of this connection. A candidate stops at the end of the replay,
+   * because `deposed` would not overtake the queue.
    */
-  #readReplayAhead(): void {
+  #readReplayAhead(resumption: Resumption): void {
+    if (this.#events.first === undefined) return;
     const channel = this.#channel;
+    const deadline = performance.now() + MAX_READ_AHEAD_DURATION_MS;
     while (
-      this.#resumption?.isReplaying &&
+      performance.now() < deadline &&
+      (resumption.isReplaying || (resumption.start !== "now" && this.elections.isEmpty)) &&
       this.#member !== undefined &&
       channel.isWritable &&
       this.#events.first !== undefined &&
@@ -442,6 +449,7 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     if (!this.#isConnecting) {
       if (performance.now() < this.#retryTime) return false;
       this.#isConnecting = true;
+      this.#attemptStartTime = performance.now();
       this.#channel.startConnection();
     }
     const { member, generation, endError } = this.#channel.session;

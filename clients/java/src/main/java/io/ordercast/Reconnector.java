@@ -19,7 +19,7 @@ final class Reconnector {
   private static final double MAX_RETRY_DELAY_MS = 500;
   // Between two checks of a receive for the end of the connection behind its events.
   private static final double HANGUP_CHECK_INTERVAL_MS = 500;
-  // How long an overdue check delays a backlog for the next connection's handshake.
+  // For how long after the start of an attempt an overdue check delays a backlog for its handshake.
   private static final double HANDSHAKE_WAIT_TIMEOUT_MS = 100;
 
   private final ConnectOptions options;
@@ -45,6 +45,7 @@ final class Reconnector {
   private boolean isConnecting;
   private boolean isClosed;
   private double retryTime;
+  private double attemptStartTime;
   private double retryDelayMs = MIN_RETRY_DELAY_MS;
   private String reportedFailure;
   private double hangupCheckTime = Clock.readTime();
@@ -233,8 +234,8 @@ final class Reconnector {
   }
 
   /**
-   * Advances a reconnection or a replay that the unreceived events have delayed since the last
-   * check, or else the cursor could expire.
+   * Advances a reconnection that the unreceived events have delayed since the last check, or else
+   * the cursor could expire.
    */
   private void reconnectBehindEvents() throws OrdercastException, InterruptedException {
     boolean isOverdue = Clock.readTime() >= hangupCheckTime + HANGUP_CHECK_INTERVAL_MS;
@@ -242,8 +243,6 @@ final class Reconnector {
     boolean isDisconnected = member == null ? !events.isEmpty() : channel.hasHangup();
     if (isDisconnected) {
       elections.endTerms();
-    } else {
-      readReplayAhead();
     }
     boolean isDue = (wasDisconnected || isOverdue) && isDisconnected;
     wasDisconnected = isDisconnected;
@@ -262,9 +261,9 @@ final class Reconnector {
 
   /** After an overdue check, the next receive can be as late, so this one makes a whole attempt. */
   private void completeAttempt() throws OrdercastException, InterruptedException {
-    double deadline = Clock.readTime() + HANDSHAKE_WAIT_TIMEOUT_MS;
     retryTime = Clock.readTime();
     while (member == null && !advanceAttempt() && isConnecting) {
+      double deadline = attemptStartTime + HANDSHAKE_WAIT_TIMEOUT_MS;
       if (!events.hasBacklog() || Clock.readTime() >= deadline) {
         return;
       }
@@ -275,10 +274,11 @@ final class Reconnector {
 
   /**
    * Replaces the events that the application has received from the queue, because the daemon evicts
-   * a reader that does not read its replay. Half of the queue remains for the connection's end.
+   * a reader that does not read. Half of the queue remains for the connection's end. A candidate
+   * stops at the end of the replay, because Deposed would not overtake the queue.
    */
   private void readReplayAhead() throws ReceiveBufferFullException {
-    while (resumption.isReplaying
+    while ((resumption.isReplaying || resumption.start != Start.NOW && elections.isEmpty())
         && member != null
         && !events.isEmpty()
         && !events.exceedsLimit(channel.session.getMaxReadAheadBytes() / 2)) {
@@ -324,6 +324,9 @@ final class Reconnector {
     requireOpen();
     if (resumption != null && Clock.readTime() >= hangupCheckTime) {
       reconnectBehindEvents();
+    }
+    if (resumption != null) {
+      readReplayAhead();
     }
     while (true) {
       if (member != null && elections.getScanDelayMs() <= 0) {
@@ -452,6 +455,7 @@ final class Reconnector {
   private boolean advanceAttempt() throws OrdercastException {
     if (!isConnecting && Clock.readTime() >= retryTime) {
       isConnecting = true;
+      attemptStartTime = Clock.readTime();
       channel.startConnection(hello);
     }
     if (!isConnecting || !channel.isHandshakeComplete()) {
