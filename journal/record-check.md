@@ -17,6 +17,7 @@
 | `notice_time` at 13.4 s | The wait for a tail | See the [review](changed-fault-tests.md#the-record-check) |
 | `fault_wait`, `fault_views`, `progress_time` | Every holder of a payload was absent. In one run, that blocked all 11 healthy daemons for the 9.7 s of a partition | Accepted for a daemon that a log shows as `payload_unavailable` during that fault |
 | `no_disconnect_under_timeout` | `holder_fault_during_replay` assumed a ring of 9, and crashed 4 of 5 members | It allows the notice after more crashes than the ring tolerates |
+| `history_loss`, `history_retention` | `commit_copies` followers were cut off until their removal, which discards their history | Printed as 4040 after that many removals. The record does not show which daemons held the message |
 | `cursor` | The Rust library: [4891](bug-4891-rust-cursor-lags-after-gap.md) | Printed with that number, between a gap and its `Progress` |
 | `election_time` | They matched [4700](bug-4700-short-lease-blocks-election.md), but the record has no leases | Unchanged. None has recurred since that fix |
 | `fault_views`, once 1.41 s against 1.38 s | **Not established.** The leaf could send but not receive, nine others were suspended, and it had stalled 3 s earlier. By reading, such a leaf has 8 times its silence limit, which a stall raises | Still a violation. 62 further suspensions of that workload took at most 1.15 s |

@@ -421,6 +421,16 @@ class SessionChecks:
         )
         return time_us - sent_us, byte_count, killed_count, stopped_count
 
+    def count_failed_daemons(self, generation, start_us, end_us):
+        """Returns the number of daemons that were removed as failed, which discards their history as a crash does."""
+        views = map(self.orders[generation].get, self.group_positions.get((generation, "$daemons"), ()))
+        views = (
+            view
+            for view in views
+            if view.cause == "daemon_failed" and start_us <= self.first_delivery_us[view] <= end_us
+        )
+        return len({member[2] for view in views for member in view.changed if member[2][0] == "@"})
+
     def check_gap_reason(self, session, state, time_us, reason):
         self.statistics[f"history_unavailable/{reason}"] += 1
         generation, cursor = self.generations.get(state.connection), state.cursor
@@ -448,6 +458,8 @@ class SessionChecks:
         description += f", with {age_us=} {byte_count=} {killed_count=} {stopped_count=}"
         if reason == "expired":
             self.check("history_retention", age_us >= HISTORY_US or byte_count >= HISTORY_BYTES, lambda: description)
+        elif killed_count < self.commit_copies <= self.count_failed_daemons(generation, time_us - age_us, time_us):
+            self.report_known_bug(4040, "history_loss", description)
         else:
             self.check("history_loss", killed_count >= self.commit_copies, lambda: description)
 
@@ -460,6 +472,12 @@ class SessionChecks:
             # The replay starts after the last lost message of the history, which can be older than this one.
             kill_times = {(record["daemon"], record["killed_us"] or 0) for record in self.run["processes"]}
             killed_count = len({name for name, killed_us in kill_times if time_us - HISTORY_US <= killed_us <= time_us})
+            failed_count = self.count_failed_daemons(state.generation, time_us - HISTORY_US, time_us)
+            if age_us < HISTORY_US - OLDEST_MARGIN_US and killed_count < self.commit_copies <= failed_count:
+                self.report_known_bug(
+                    4040, "history_retention", f"{session} omits {event}, {self.format_time(time_us)}"
+                )
+                return
             self.check(
                 "history_retention",
                 age_us >= HISTORY_US - OLDEST_MARGIN_US
