@@ -22,3 +22,5 @@ The step of 200 ms leaves an ordinary admission unchanged, which takes about 80 
 **Cost.** A non-voter that has searched for 0.6 s finds a returning cluster up to 75 ms later, and one that has waited as long for its admission repeats a lost join after 200 instead of 50 ms.
 
 **Tests.** `hundreds_of_non_voters_form_on_hosts_that_send_few_datagrams`, `voters_form_a_ring_among_hundreds_of_searching_non_voters` and `fixed_4000_non_voters_overload_founder.py`. The first and the last fail without the fix.
+
+**A regression of the backoff.** A non-voter with another daemon's address repeated its requests less often, so two reports of that duplicate could be over 500 ms apart, and the shared address joined the ring. `duplicate_address_is_reported_and_does_not_take_over_in_a_pause` showed that. The reports now have an interval of 150 ms instead of 300.

@@ -332,7 +332,7 @@ impl Timeouts {
     /// After this silence of its upstream, a daemon reports that it cannot order.
     pub const UNAVAILABILITY_SILENCE: Timeout = Timeout::from_millis(500);
     /// Between the announcements that two processes use one address, and how long one counts.
-    pub const DUPLICATE_REPORT_INTERVAL: Timeout = Timeout::from_millis(300);
+    pub const DUPLICATE_REPORT_INTERVAL: Timeout = Timeout::from_millis(150);
     pub const DUPLICATE_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
     pub const ISOLATION_PROBE_INTERVAL: Timeout = Timeout::from_millis(100);
     pub const STOP_REPORT_INTERVAL: Timeout = Timeout::from_millis(20);
@@ -410,8 +410,8 @@ assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
 // No daemon leaves without knowing of the next stop, even after a reformation and the loss of several reports.
 assert_shorter!(MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => STOP_REPORT_MARGIN);
 assert_shorter!(2 * PLAN_INTERVAL => MAX_PROMOTION_ANSWER_AGE);
-// A shared address is never promoted between two reports.
-assert_shorter!(DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
+// A shared address is never promoted between two reports, each of which also waits for a request of a non-voter's backoff.
+assert_shorter!(3 * DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
 // A replica refuses a read before that is repeated, and an exiting daemon is found before its segments count as lost.
 assert_shorter!(HISTORY_APPLY_WAIT => HISTORY_READ_TIMEOUT);
 assert_shorter!(6 * HISTORY_SURVEY_INTERVAL, HISTORY_OFFER_TIMEOUT => HISTORY_LOSS_WAIT);
