@@ -1,5 +1,6 @@
 //! Every daemon's end of its stream: it turns items into client events.
 
+mod backlog_age;
 mod bulk_share;
 mod groups;
 mod prefix_load;
@@ -42,6 +43,7 @@ use crate::sequencer::LargeGroups;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use crate::{CopyBacklog, Time};
+use backlog_age::BacklogAge;
 use bulk_share::BulkShare;
 use groups::Groups;
 use safe_payloads::{SafePayloads, write_event};
@@ -141,6 +143,7 @@ pub(crate) struct Delivery {
     deferred_position: u64,
     /// Since when every poll has left complete items.
     backlog_since: Option<Time>,
+    backlog_age: BacklogAge,
     bulk_share: BulkShare,
 }
 
@@ -266,6 +269,7 @@ impl Delivery {
         if self.deferred_items.get_size() == 0 {
             let handled_bytes = self.handle_items(context, clients, uplink.receiver.get_readable())?;
             uplink.consume(context.now, handled_bytes);
+            self.backlog_age.record_poll(context.now, handled_bytes, uplink.receiver.get_readable().len());
         } else {
             let mut items = std::mem::take(&mut self.deferred_items);
             let handled_bytes = self.handle_items(context, clients, items.get_bytes())?;
@@ -296,7 +300,12 @@ impl Delivery {
             self.bulk_share = BulkShare::default();
         }
         // A suspended daemon has the backlog of its absence.
-        self.groups.prefix_load.record_backlog(context, self.backlog_since.is_some() && !self.is_suspended);
+        let is_backlog_old = self.backlog_age.age >= context.get_duration(Timeouts::MAX_PREFIX_LAG);
+        self.groups.prefix_load.record_backlog(
+            context,
+            self.backlog_since.is_some() && !self.is_suspended,
+            is_backlog_old,
+        );
         self.groups.prefix_load.evict_subscribers(context, uplink.is_falling_behind);
         // Without followers, a ring member receives every message whatever its prefixes.
         let has_full_log = is_uplink_local && self.followers.is_empty();

@@ -39,7 +39,7 @@ pub(super) struct PrefixLoad {
     excess_work: usize,
     /// Whether the present item is a message that only subscribers on this daemon need, or whose subscribers are dense.
     is_item_for_prefixes: bool,
-    /// The part of the present delivery backlog in which the prefixes were dominant, up to `polled_at`.
+    /// The part of the present delivery backlog in which its items were old and the prefixes dominant, up to `polled_at`.
     backlog_time: Duration,
     polled_at: Time,
     /// The longest recent delay that an origin has reported, and until when its burst is expected.
@@ -123,13 +123,15 @@ impl PrefixLoad {
 
     /// Follows each poll. A pause of the process counts like one interval.
     #[inline]
-    pub fn record_backlog(&mut self, context: &Context, has_backlog: bool) {
+    pub fn record_backlog(&mut self, context: &Context, has_backlog: bool, is_backlog_old: bool) {
         let elapsed_time = context.now - std::mem::replace(&mut self.polled_at, context.now);
         if !has_backlog {
             self.backlog_time = Duration::ZERO;
             if context.now >= self.burst_end {
                 self.send_delay = Duration::ZERO;
             }
+        } else if !is_backlog_old {
+            self.backlog_time = Duration::ZERO;
         } else if self.is_dominant() {
             self.backlog_time += elapsed_time.min(context.get_duration(Timeouts::LAG_SAMPLE_INTERVAL));
         }
@@ -223,7 +225,7 @@ mod tests {
                 assert_eq!(recipient_count, subscriber_count + 1);
                 groups.prefix_load.record_item(recipient_count);
             }
-            groups.prefix_load.record_backlog(&context, has_backlog);
+            groups.prefix_load.record_backlog(&context, has_backlog, true);
             groups.prefix_load.evict_subscribers(&mut context, false);
         }
         environment.get_evicted_clients().iter().copied().collect()
@@ -252,6 +254,18 @@ mod tests {
         let count_evictions = |times_ms: &[u64]| list_evicted_clients(DENSE_MEMBER_COUNT, 1000, times_ms).len();
         assert_eq!([count_evictions(&[2800]), count_evictions(&[100, 2800])], [0, 0]);
         assert_eq!([count_evictions(&[3200]), count_evictions(&[2800, 1200])], [DENSE_MEMBER_COUNT; 2]);
+    }
+
+    /// Bug 5001.
+    #[test]
+    fn backlog_counts_only_while_its_items_are_old() {
+        let (mut environment, mut load) =
+            (Environment::default(), PrefixLoad { excess_work: MIN_EXCESS_WORK, ..PrefixLoad::default() });
+        for is_backlog_old in [true, false] {
+            environment.now = environment.now + Duration::from_millis(10);
+            load.record_backlog(&environment.create_context(), true, is_backlog_old);
+            assert_eq!(load.backlog_time.is_zero(), !is_backlog_old);
+        }
     }
 
     #[test]
