@@ -1,5 +1,7 @@
 //! Readers that are faster than their groups, with a backlog that no count of excused bytes covers.
 
+use ordercast::Transport;
+
 use super::fixture::*;
 use super::slow_readers::{MIB, SECOND, create_fixture, report_state_change};
 
@@ -36,6 +38,31 @@ fn reader_that_takes_batches_has_the_whole_delay_for_its_first_read() {
         assert!(fixture.is_connected(&readers[0]), "transport = {transport}");
         fixture.drain_reader(&mut readers[0]);
     }
+}
+
+/// After its daemon's pause of 8 s, a sender of 1.5 MB/s catches up at 4 MB/s, and reports `send_delay_s` meanwhile.
+/// Returns whether a reader that takes all events every 5 s is connected at its next batch.
+fn check_batch_reader_in_catch_up(transport: Transport, send_delay_s: u32) -> bool {
+    let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(transport, 1);
+    report_state_change(&mut fixture, 0);
+    fixture.run_iterations(8 * SECOND);
+    report_state_change(&mut fixture, 1);
+    fixture.clients.report_send_delay(ORIGIN_NAME, send_delay_s * SECOND);
+    for _ in 0..48 {
+        fixture.deliver_messages(&mut readers, 10_000, 400_000);
+        fixture.run_iterations(SECOND / 10);
+    }
+    fixture.is_connected(&readers[0])
+}
+
+/// Bug 5002, which is open. A sender that flushes each message has no queued one, and so reports no delay.
+#[test]
+#[should_panic(expected = "the reader was evicted")]
+fn unreported_catch_up_evicts_no_reader_that_takes_batches() {
+    assert_eq!(TRANSPORTS.map(|transport| check_batch_reader_in_catch_up(transport, 8)), [true; 2]);
+    let results = TRANSPORTS.map(|transport| check_batch_reader_in_catch_up(transport, 0));
+    assert_eq!(results, [true; 2], "the reader was evicted");
 }
 
 /// Bug 4923. The group has 100 messages per second, and the reader takes 130 of any size. They grow once the delay has ended.

@@ -280,3 +280,28 @@ fn scale_down_keeps_each_message_on_distinct_daemons() {
         assert_eq!(busy.cluster.run_replay(0, Some(busy.cluster.cursor), ALL_GROUPS).message_count, busy.message_count);
     }
 }
+
+/// Sends 10 agreed messages, and then safe ones that fill `percentage` of the ring members' stores. Returns how many of the
+/// former a replay from the oldest position has.
+fn count_oldest_messages_beside_filled_stores(percentage: usize) -> usize {
+    let mut busy = BusyCluster::start_cluster(build_busy_parameters(9, 0));
+    for _ in 0..10 {
+        assert!(busy.cluster.simulation.cluster.send_message(busy.sender, Service::Agreed, &["early"], 100));
+    }
+    busy.service = Service::Safe;
+    busy.send_messages(HISTORY_BYTES * percentage / 100 / (PAYLOAD_BYTES + 100));
+    busy.cluster.simulation.run_for(SECOND);
+    assert!((0..18).all(|host| busy.cluster.get_counters(host).history_eviction_count == 0));
+    assert_eq!(busy.cluster.run_replay(0, Some(busy.cluster.cursor), &["early"]).message_count, 10);
+    let result = busy.cluster.run_replay(0, None, &["early"]);
+    assert_eq!(result.gap, None);
+    result.message_count
+}
+
+/// Bug 4902, which is open.
+#[test]
+#[should_panic(expected = "the replay has omitted stored messages")]
+fn nearly_full_store_hides_no_message_of_another_store() {
+    assert_eq!(count_oldest_messages_beside_filled_stores(78), 10);
+    assert_eq!(count_oldest_messages_beside_filled_stores(92), 10, "the replay has omitted stored messages");
+}
