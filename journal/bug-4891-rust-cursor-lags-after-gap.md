@@ -7,3 +7,5 @@
 **Cause.** By reading, `awaits_replay` in `connection/receive.rs` holds the cursor until the first `Progress`, also after a gap.
 
 **State.** No fix was attempted, and it has no test. One attempt with the Python library did not show it.
+
+4926 is the same find by another test, with real daemons.
