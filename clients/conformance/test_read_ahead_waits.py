@@ -2,18 +2,18 @@
 
 import asyncio
 import time
-from contextlib import suppress
 
 import ordercast
 import pytest
 
-from support import TIMEOUT, ClientError
+from support import TIMEOUT
 from test_early_reconnection import RECEIVE_INTERVAL
 from test_reconnection_behind_backlog import (
     JOB_DURATION,
     REPLAYED_PAYLOADS,
     list_payloads,
     open_reader,
+    receive_after_crash,
     receive_slowly,
     restart_first_daemon,
 )
@@ -50,10 +50,7 @@ def test_live_events_are_read_while_the_reader_receives_its_backlog(cluster, con
         events = receive_slowly(client, event_count)
         send_messages(cluster.socket_paths[1], [(["g"], payload) for payload in REPLAYED_PAYLOADS])
         events += receive_slowly(client, event_count)
-        cluster.kill_daemon(0)
-        with suppress(ClientError):
-            while True:
-                events.append(client.receive(1))
+        events += receive_after_crash(cluster, client)
         if list_payloads(events) == [*payloads, *REPLAYED_PAYLOADS]:
             return
         client.kill_process()

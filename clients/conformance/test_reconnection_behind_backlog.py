@@ -81,6 +81,16 @@ def receive_slowly(client, event_count):
     return events
 
 
+def receive_after_crash(cluster, client):
+    """Kills the first daemon, and returns the events that `client` still has."""
+    cluster.kill_daemon(0)
+    events = []
+    with suppress(ClientError):
+        while True:
+            events.append(client.receive(1))
+    return events
+
+
 def test_replay_is_read_while_the_reader_receives_its_backlog(cluster, connect_client):
     """Bug 4720. Only a replay that was read ahead outlasts a crash. A busy machine needs one of the longer rounds."""
     for duration in (2, 4, 8, 16, 32):
@@ -89,10 +99,7 @@ def test_replay_is_read_while_the_reader_receives_its_backlog(cluster, connect_c
         restart_first_daemon(cluster, REPLAYED_PAYLOADS)
         events = receive_slowly(client, event_count)
         assert client.run_command("get_last_cursor") == [event for event in events if "cursor" in event][-1]["cursor"]
-        cluster.kill_daemon(0)
-        with suppress(ClientError):
-            while True:
-                events.append(client.receive(1))
+        events += receive_after_crash(cluster, client)
         if list_payloads(events) == [*payloads, *REPLAYED_PAYLOADS]:
             return
         client.kill_process()
