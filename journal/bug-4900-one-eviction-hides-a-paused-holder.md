@@ -1,4 +1,4 @@
-# 4900: one eviction hides the messages of a paused holder
+# 4900: one eviction hides the messages of a paused holder (open)
 
 **Found by** an independent test of the replays (a model), with real daemons. [The expiry rule](history-expiry.md) brought it back, and 0.3.0 has it too.
 
@@ -6,9 +6,9 @@
 
 **Cause.** The rule took an eviction as proof for all daemons with the same `history_bytes`. Their reach depends on their traffic.
 
-**Fix.** Only age proves an expiry, or an eviction that [every other holder shares](history-expiry.md). At protocol version 8 an inventory does not state the reason for a discard, so only those with over a quarter of the limit free count.
+**A fix that was undone** (48ca5aa5). Only age proved an expiry, or an eviction that every other holder shares, which a cluster with followers never has. With full stores, any silent daemon then made every replay from the oldest position wait for its removal, and end with `expired` and no message: [5005](bug-5005-crashed-leaf-fails-oldest-replays.md).
+That needs only one crashed leaf, and this bug needs uneven holders, an eviction and a silent holder. Here the omitted messages are all older than an evicted one, and the reader gets a suffix without a gap.
 
-**Cost.** While memory limits the history and any daemon is silent, unless the evictions are shared, a replay from the oldest position waits for that daemon or its removal. Under traffic it then ends with `expired`. A cursor that is too old gets its `expired` that late.
+**Untried.** Wait only for a silent daemon that is or recently was a replica, or the target of a copy. The reader's daemon does not know the targets.
 
-**Test.** `random_limits` now also draws overlapping holder groups and uneven traffic, and silences the only owner of a message. Without the fix, 2 of its first 12 seeds omit messages. `replays_of_full_stores_end_after_the_removal_of_a_crashed_daemon` bounds the wait.
-Its requirement that one silent daemon causes no wait now applies only to stores with space.
+**Test.** `silent_daemons_do_not_change_the_result_under_uneven_traffic` is the expected failure.

@@ -12,6 +12,6 @@
 
 **Cost.** That connection's requests wait for the search of the oldest position. If the ring is lost meanwhile, the reader gets `slow_reader`, as in [2906](bug-2906-ring-loss-abandons-replay.md).
 
-**Open.** A stop of its daemon still orders the join without a page, and so does a subscription with repeated leaves.
+**Open.** A stop of its daemon still orders the join without a page, and so do a subscription with repeated leaves, and requests behind it while the daemon's send buffer is nearly full.
 
 **Tests.** `reader_from_the_oldest_position_joins_only_with_its_first_page` fails without the fix. The tester's script can no longer prepare its state. `drain_outlasts_the_cut_in_the_next_generation` needs a reader that has joined without a page, and now starts that from a cursor.

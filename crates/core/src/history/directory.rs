@@ -5,11 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Environment;
-use super::expiry::{find_proven_position, select_position};
+use super::expiry::find_proven_position;
 use super::outbox::Outbox;
-use super::targets::has_spare_space;
 use crate::Time;
-use crate::format::messages::history::{Expiry, HistoryMessage, Inventory, Limit};
+use crate::format::messages::history::{HistoryMessage, Inventory};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
@@ -173,35 +172,14 @@ impl Directory {
         self.sources.values().map(|source| &source.inventory)
     }
 
-    /// Returns `None` if no source states its limits, as at protocol version 8. All limits then count as equal.
-    fn iterate_expiries(&self) -> Option<impl Iterator<Item = Expiry> + Clone> {
-        let expiries = self.iterate_inventories().filter_map(|each| each.details.expiry);
-        expiries.clone().next().map(|_| expiries)
-    }
-
-    /// Like [`Self::find_proven_limit_position`], but with every eviction of the sources with the highest `history_bytes`.
-    /// A silent daemon can have the messages before the result.
-    pub fn find_reached_limit_position(&self, context: &Context) -> u64 {
-        if self.iterate_expiries().is_none() {
-            return self.find_limit_position(context);
-        }
-        let limits = self.iterate_inventories().filter_map(|each| {
-            let is_full = !has_spare_space(context, each);
-            let position = if is_full { each.expired_position.max(each.expiring_position) } else { 0 };
-            Some(Limit { position, ..each.details.expiry?.bytes })
-        });
-        select_position(limits).max(self.find_proven_limit_position(context))
-    }
-
-    /// Like [`Self::find_limit_position`], but it [also holds](super::expiry) for the daemons that have not answered.
+    /// Like [`Self::find_limit_position`], but it [also holds](super::expiry) for the daemons that have not answered. If
+    /// no source states its limits, as at protocol version 8, all count as equal.
     pub fn find_proven_limit_position(&self, context: &Context) -> u64 {
-        // Without stated limits, only spare space shows that a store discards for age and not for memory.
-        let find_aged_position = || {
-            let inventories = self.iterate_inventories().filter(|each| has_spare_space(context, each));
-            inventories.map(|each| each.expired_position.max(each.expiring_position)).max().unwrap_or(0)
-        };
-        let position = self.iterate_expiries().map_or_else(find_aged_position, find_proven_position);
-        position.max(context.config.initial_counter)
+        let expiries = self.iterate_inventories().filter_map(|each| each.details.expiry);
+        match expiries.clone().next() {
+            Some(_) => find_proven_position(expiries).max(context.config.initial_counter),
+            None => self.find_limit_position(context),
+        }
     }
 
     /// Likewise for [`Self::find_discarded_position`].

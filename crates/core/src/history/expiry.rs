@@ -2,13 +2,12 @@
 //!
 //! Invariant: without an answer from every daemon, a replay starts after a message, or reports it as expired at once, only
 //! if a daemon has reached it by a limit that no answering daemon exceeds. The number of such daemons proves nothing.
-//! A silent daemon can have less traffic, so an eviction counts only if every other holder had at least the same.
 //! See `journal/history-expiry.md`.
 
 use crate::format::messages::history::{Expiry, Limit};
 
 /// Returns the highest position among the `limits` with the highest value.
-pub(super) fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
+fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
     limits.map(|limit| (limit.value, limit.position)).max().map_or(0, |(_, position)| position)
 }
 

@@ -167,7 +167,7 @@ impl History {
             details: InventoryDetails {
                 domain_digest: environment.compute_domain_digest(),
                 reach: store.measure_limited_reach(context),
-                expiry: has_limits.then(|| store.describe_expiry(context, !environment.followers.is_empty())),
+                expiry: has_limits.then(|| store.describe_expiry(context)),
                 last_resort_bytes: free_bytes.filter(|_| is_excluded),
             },
         })

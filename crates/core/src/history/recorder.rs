@@ -1,7 +1,6 @@
 //! Appends to a replica's store the messages that it has anyway, so that the history needs no traffic of its own.
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 
 use super::backfill::Backfill;
 use super::positions::PositionIndex;
@@ -24,8 +23,6 @@ pub(crate) struct Recorder {
     /// Whether [`Shard::Log`] is open.
     records_log: bool,
     last_message_position: u64,
-    /// The holders of the last message in the open [`Shard::Holder`]. Empty after any change of the daemons.
-    last_holders: SmallVec<[Slot; 8]>,
 }
 
 impl Recorder {
@@ -36,7 +33,7 @@ impl Recorder {
             store.open_shard(now, shard, position);
             store.extend_shard(now, shard, sequencer.position, position);
         }
-        Self { store, slot, records_log: false, last_message_position: position, last_holders: SmallVec::new() }
+        Self { store, slot, records_log: false, last_message_position: position }
     }
 
     fn iterate_open_shards(&self) -> impl Iterator<Item = Shard> + use<> {
@@ -60,7 +57,6 @@ impl Recorder {
             self.store.open_shard(now, Shard::Log, self.last_message_position);
             self.store.extend_shard(now, Shard::Log, position, self.last_message_position);
             self.store.positions = Some(PositionIndex::new(position));
-            self.store.uniform_position = position;
         }
     }
 
@@ -72,9 +68,6 @@ impl Recorder {
         items: &ItemIndex,
         payloads: &PayloadStore,
     ) {
-        if !sequencer.effects.changes.is_empty() {
-            self.last_holders.clear();
-        }
         let mut inline_messages = sequencer.effects.inline_messages.iter().peekable();
         for item in items.iterate_items(0) {
             let Some((id, holders)) = item.get_payload_id().zip(item.get_holders()) else { continue };
@@ -82,13 +75,6 @@ impl Recorder {
                 self.record_inline_message(context, message);
             }
             if let Some(slot) = self.slot.filter(|slot| holders.slots.contains(slot)) {
-                // The order of the slots depends on the origin. Only a ring member uses the result.
-                if self.records_log
-                    && (holders.slots.len() != self.last_holders.len()
-                        || !holders.slots.iter().all(|each| self.last_holders.contains(each)))
-                {
-                    (self.last_holders, self.store.uniform_position) = (holders.slots.clone(), item.position);
-                }
                 self.record_message(
                     context,
                     Shard::Holder(slot),

@@ -51,14 +51,9 @@ pub(crate) struct HistoryStore {
     expires_at: Time,
     /// See [`Inventory::expired_position`](crate::format::messages::history::Inventory::expired_position).
     pub(super) expired_position: u64,
-    /// The last message that this store has discarded for `history_duration`.
+    /// The last messages that this store has discarded for `history_duration`, and for `history_bytes`.
     aged_position: u64,
-    /// The last that it has evicted while every other holder of that message had at least the same load.
     evicted_position: u64,
-    /// Whether that was its latest eviction.
-    is_eviction_shared: bool,
-    /// After this position, the store has no copies, and the messages of its holder's shard have the same holders.
-    pub(super) uniform_position: u64,
     /// The total of the bodies that the recorder has appended.
     pub(super) recorded_bytes: u64,
     /// Present on a ring member.
@@ -224,7 +219,6 @@ impl HistoryStore {
         if self.find_gap(shard, segment.span) == Some(segment.span) {
             segment.shrink_capacity();
             self.extend_reach(segment.times[0]);
-            self.uniform_position = self.uniform_position.max(segment.span.through);
             (self.memory_bytes, self.expires_at) = (self.memory_bytes + segment.get_memory_bytes(), Time(0));
             let segments = &mut self.lists.entry(shard).or_default().segments;
             segments.insert(segments.partition_point(|each| each.span.after < segment.span.after), segment);
@@ -316,24 +310,21 @@ impl HistoryStore {
         self.find_position_near_max_age(context).max(self.find_position_near_eviction())
     }
 
-    pub(super) fn describe_expiry(&self, context: &Context, has_followers: bool) -> Expiry {
+    pub(super) fn describe_expiry(&self, context: &Context) -> Expiry {
         let tuning = &context.config.tuning;
         if tuning.history_duration.is_zero() || tuning.history_bytes == 0 {
             let limit = Limit { value: 0, position: self.expired_position };
             return Expiry { age_ms: limit, bytes: limit };
         }
-        let evicted_position = match (has_followers, self.is_eviction_shared) {
-            // Another holder can have moved the messages to a follower.
-            (true, _) => 0,
-            (false, true) => self.evicted_position.max(self.find_position_near_eviction()),
-            (false, false) => self.evicted_position,
-        };
         Expiry {
             age_ms: Limit {
                 value: tuning.history_duration.as_millis() as u64,
                 position: self.aged_position.max(self.find_position_near_max_age(context)),
             },
-            bytes: Limit { value: tuning.history_bytes as u64, position: evicted_position },
+            bytes: Limit {
+                value: tuning.history_bytes as u64,
+                position: self.evicted_position.max(self.find_position_near_eviction()),
+            },
         }
     }
 
@@ -399,16 +390,9 @@ impl HistoryStore {
             }
             context.counters.history_eviction_count += u64::from(context.now < self.expires_at && limit_bytes > 0);
             let position = self.discard_first_segment(context.now, shard);
-            let is_whole_limit = limit_bytes == context.config.tuning.history_bytes;
-            if context.now >= self.expires_at {
-                self.aged_position = self.aged_position.max(position);
-            } else if position > 0 {
-                self.is_eviction_shared =
-                    self.positions.is_some() && is_whole_limit && position > self.uniform_position;
-                if self.is_eviction_shared {
-                    self.evicted_position = self.evicted_position.max(position);
-                }
-            }
+            let last_position =
+                if context.now < self.expires_at { &mut self.evicted_position } else { &mut self.aged_position };
+            *last_position = position.max(*last_position);
         }
         context.wake_now();
     }

@@ -69,13 +69,14 @@ impl DeferredJoin {
         client: ClientKey,
         state: ReplayState,
     ) -> bool {
-        if !state.has_cursor && !state.has_gap {
+        let tuning = &context.config.tuning;
+        let is_buffer_scarce = clients.get_fair_share(tuning.send_buffer_bytes, 0).is_some();
+        let has_requests = clients.has_requests_behind_join(client);
+        // Requests behind the join would keep the send buffer from the other clients.
+        if !(state.has_cursor || state.has_gap || (is_buffer_scarce && has_requests)) {
             return false;
         }
-        let tuning = &context.config.tuning;
-        let is_awaited = clients.has_requests_behind_join(client)
-            || context.output.is_awaiting_confirmation(client)
-            || clients.get_fair_share(tuning.send_buffer_bytes, 0).is_some();
+        let is_awaited = has_requests || context.output.is_awaiting_confirmation(client) || is_buffer_scarce;
         let follows_overload = state.overload_time.is_some_and(|time| context.now - time < tuning.history_duration);
         let is_due = !self.has_prefix
             || state.has_gap

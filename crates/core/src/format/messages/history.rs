@@ -94,7 +94,6 @@ pub(crate) struct Limit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Expiry {
     pub age_ms: Limit,
-    /// Its position omits the evictions that the other holders of the messages need not share.
     pub bytes: Limit,
 }
 

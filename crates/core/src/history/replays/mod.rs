@@ -407,10 +407,7 @@ impl Replays {
         match (result, purpose) {
             (Err(RoundError::SourceFailure { address, refused_position }), _) => {
                 // The sources discard the start of a long round while it runs, so it would never prove the expiry.
-                let reached_position = self.directory.find_reached_limit_position(context);
-                if refused_position.is_some()
-                    && span.after < self.directory.find_discarded_position().min(reached_position)
-                {
+                if refused_position.is_some() && span.after < self.directory.find_proven_discarded_position(context) {
                     participants.for_each(shorten_round);
                 }
                 if !refused_position.is_some_and(|position| self.directory.remove_expiring_spans(address, position)) {

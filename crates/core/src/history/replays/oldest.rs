@@ -20,9 +20,7 @@ pub(super) struct OldestSearch {
 
 impl OldestSearch {
     pub fn new(context: &Context, directory: &Directory, through: u64) -> Self {
-        let reached_position = directory.find_reached_limit_position(context);
-        let limit_positions =
-            [directory.find_limit_position(context), reached_position, directory.find_proven_limit_position(context)];
+        let limit_positions = [directory.find_limit_position(context), directory.find_proven_limit_position(context)];
         let inventories = directory.sources.values().map(|source| &source.inventory);
         let starts =
             inventories.flat_map(|each| each.spans.iter().map(|(_, span)| span.after.max(each.expiring_position)));
@@ -30,7 +28,7 @@ impl OldestSearch {
         candidates.sort_unstable();
         candidates.dedup();
         let is_conclusive = directory.is_complete();
-        let expiring_position = directory.find_expiring_position().min(reached_position);
+        let expiring_position = directory.find_expiring_position().min(directory.find_proven_limit_position(context));
         Self { candidates, expiring_position, incomplete_position: None, position: through, through, is_conclusive }
     }
 

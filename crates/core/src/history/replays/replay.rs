@@ -176,9 +176,7 @@ impl Replay {
     pub fn set_start(&mut self, context: &Context, position: u64, evidence: Evidence, is_lost: bool) {
         let (failure, directory) = (Failure::new(context, self.failure, evidence), evidence.directory);
         let limit_position = match evidence.is_conclusive {
-            true => directory.find_limit_position(context).max(directory.find_reached_limit_position(context)),
-            // A lost generation removes no silent daemon, so no wait would end before the drain.
-            false if is_lost => directory.find_reached_limit_position(context),
+            true => directory.find_limit_position(context).max(directory.find_proven_limit_position(context)),
             false => directory.find_proven_limit_position(context),
         };
         let loss_wait = context.get_duration(Timeouts::HISTORY_LOSS_WAIT);
