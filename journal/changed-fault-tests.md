@@ -265,6 +265,48 @@ A model that had not written the [record check](record-check.md) reviewed its ea
 | Notices, exit statuses and waits for a payload | See the [table](record-check.md) | Required. The `slow_reader` of a replay at one daemon's stop is documented only in [Daemon details](../docs/internals/daemon.md#stops) |
 | The self-test has nine scenarios on 20 daemons, and 78 corruptions | Six on 10 daemons, and over 90. Some corruptions select other records | Stricter: a known bug's report is no detection, and several corruptions must name their own record |
 
+## Changes after b9697a47
+
+Each review is by a model that had not written the change. Only that of the stop's duration used a trace, and the others are by reading.
+
+### Rules that were too loose
+
+The narrower rules have had no further review.
+
+| Rule | What it accepted | Now |
+| --- | --- | --- |
+| `check_gap`, for [4621](bug-4621-oldest-waits-for-unreachable-daemon.md) | Under traffic, `expired` for any replay from the oldest position that had waited 1 s near a fault. That includes the result of 4903 | The faults must also have impaired links, processors or the reader, or have silenced as many daemons as a message has copies. Any other such `expired` is the violation `ExpiryInUnnecessaryWait`, also after an eviction, which used to excuse it. **Still loose:** the rule counts the silent daemons, and does not ask what they store. No run has shown the new violation |
+| `may_have_moved` in `random_limits` | A silent omission after any copy, also that of a repair | The replay must also start within the oldest quarter of a store that is three quarters full. **Still looser than the docs,** which allow an eighth of a full store: the test sees messages, and no segments. It does not show that this store's segment has moved |
+| The late exit in `fault_export.rs`, for 4581 | A stop that hung for no reason explained the notices after it | Another fault, which is not mild, must have been active between the stop's start and the restart. **Still loose:** the length of the delay is not compared with that fault's |
+
+### Reviewed tests
+
+| Tests | Result |
+| --- | --- |
+| `late_exits`, `drains`, `history_copies`, `moves`, `test_open_bugs.py` | As strict or stricter |
+| `drain_outlasts_the_cut_in_the_next_generation` | **Weaker:** it starts from a cursor, because a reader from the oldest position without a page is no longer drained ([4925](bug-4925-member-without-a-cursor.md)) |
+| The cases of `random_limits` | It lacked version 8 and uneven traffic, and so missed 4903 and 4900. Both were added. The first fix of 4900 loosened one assertion and required the result of [5005](bug-5005-crashed-leaf-fails-oldest-replays.md), and both changes went with that fix |
+| `stop_of_all_eligible_hosts_waits_for_a_suspended_recipient` | As strict: a new phase of 10 s moves both bounds by 10 s. That phase ends at its timeout with three copies unfinished, on which the test asserts nothing |
+| `catch_up_is_stored_once_*`, `lasting_delay_*`, `socket_reader_that_has_read_ahead_*` | Stricter when reviewed. The fixes of 4921 to 4923 then put back the limits of b9697a47 |
+| `allowed_lag_is_*`, `delay_of_an_origin_lasts_*`, `report_that_follows_*` | **Weaker for fast readers,** which was [4922](bug-4922-batch-reader-evicted-after-pause.md). A second review found the limits of b9697a47 restored, apart from two cases of the first: 5 s for 8, and 9 s for 14 |
+| `burst_adds_only_its_size_*`, and the test of 2151 | Expected failures, the second as in b9697a47. The first keeps its lower bound |
+| `burst_of_views_*` | **Reversed** for 1101: a stalled reader can stay for 5 to 7 s after join views |
+| The deleted `first_late_iteration_*`, the former `delay_stops_extending_*`, the tests of 2152, 4600 and 4701 | As strict or stricter |
+| The property tests of the slow readers | Stricter at exactly the groups' rate. With one message size and no restart, they cannot show 4921 or 4923 |
+| `running_host_that_has_missed_a_change_does_not_block_a_cold_start`, `daemon_that_reaches_only_a_younger_cluster_*` | **Weaker:** their hosts reboot, because a founding after a plain restart has become slower |
+| Two tests in `quorum_lease.rs` | Another set-up, with the same subject and assertions |
+| `test_lease_limit.py`, which replaces a script of 317 | **Weaker when reviewed:** it had no control, and with a lease of 6 s instead of 15 s a slow run proves nothing |
+| `prefix_load.rs`, `moved_daemons.rs`, `limit_file.rs`, `lease_file.rs`, `identity.rs`, `upgrades.rs`, `test_election_rules.py`, `corrupt_member_list_is_not_delivered`, the chart's tests, the renamed scripts | As strict or stricter |
+
+### Changes without a review
+
+- The expected failure for 4890, `removal_without_a_resend_*`.
+- The removal of `every_graceful_restart_of_a_majority_keeps_the_history`, whose seed has joined another test, and of three scripts for 3003, 2602 and 2204, which simulations replace.
+- The further cases that detect mutations, in `completed_decrease_leaves_no_longer_lease`, `full_holder_answers_fetches`, `late_datagram_of_a_removed_replica_opens_no_link` and `late_snapshot_does_not_replace_the_state_of_a_new_follower`, and the shorter test lists of twelve mutations.
+- The last four rows of [the record check](#the-record-check), and the table in [its own file](record-check.md).
+- `slow_daemon_that_stops_during_its_suspension_keeps_its_clients`, which must now pass, and the scripts that became `fixed_*.py` late, such as those of 4000, 4003 and 4941.
+- Test bodies that became helpers for expected failures: in `tails::exchange`, `history_copies`, `moved_daemons`, `change_window`, `test_lease_limit.py`, the scripts of 2607 and 2903, and `late_non_voters_are_suspended_up_to_a_quarter_of_all_daemons`. The last passes only with its own seed ([4940](bug-4940-late-leaves-resume.md)).
+
 ## External scripts that fail their set-up
 
 The product no longer reaches the state that these four prepare, so they check nothing. These tests of the project cover their bugs.

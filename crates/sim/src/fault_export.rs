@@ -191,6 +191,16 @@ impl Cluster {
         has_successor.then_some(abandoned_at)
     }
 
+    /// Whether another fault, which is not mild, was active between the start of the fault `index` and `until`.
+    fn has_further_fault(&self, index: usize, until: Time) -> bool {
+        self.faults.iter().enumerate().any(|(other_index, other)| {
+            other_index != index
+                && !other.is_mild(self.parameters.settings.suspicion_timeout)
+                && other.start < until
+                && other.end.is_none_or(|end| end >= self.faults[index].start)
+        })
+    }
+
     /// Returns each report of a removal for the retention limit.
     pub(crate) fn export_retention_overflows(&self) -> Vec<RetentionOverflow> {
         let overflows = self.events.iter().filter_map(|reported| match &reported.event {
@@ -262,7 +272,8 @@ impl Cluster {
                 // The record ends when the schedule allows the restart, which further faults can delay beyond any timeout.
                 for &host in hosts {
                     let restart = self.hosts[host].start_times.iter().copied().find(|&time| time >= end);
-                    if let Some(time) = restart.filter(|&time| time - end > self.parameters.settings.removal_timeout) {
+                    let is_late = |&time: &Time| time - end > self.parameters.settings.removal_timeout;
+                    if let Some(time) = restart.filter(is_late).filter(|&time| self.has_further_fault(index, time)) {
                         add_fault(FaultKind::Stop, &[host], time, Some(time));
                     }
                 }

@@ -29,6 +29,7 @@ pub enum ViolationKind {
     OmittedHistory,
     SlowReplay,
     LateVerdict,
+    ExpiryInUnnecessaryWait,
     DelayedRequest,
     EvictedFastReader,
     AbandonedReplay,

@@ -1,5 +1,6 @@
 //! The rules for `history_unavailable`, and for the start of a replay from the oldest position.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ordercast_core::Time;
@@ -7,7 +8,7 @@ use ordercast_wire::subscription::{HistoryGap, Start};
 
 use super::ledger::Stores;
 use super::{Finding, ViolationKind};
-use crate::{Cluster, ConnectionIndex, Fault};
+use crate::{Cluster, ConnectionIndex, Fault, HostIndex};
 
 /// A replay from the oldest position may omit what expires within this time, or within an eighth of `history_duration`.
 const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(2);
@@ -51,6 +52,24 @@ fn check_expiry_time(
     Some((kind, format!("{context}, {replay_time:.2?} after its request at age {initial_age:.2?} of {reach:.2?}")))
 }
 
+/// Whether the faults since `requested_at` can have kept a message from `reader`: they have impaired links, processors or
+/// the reader itself, or have silenced as many daemons as a message has copies.
+fn may_have_unreachable_message(cluster: &Cluster, reader: HostIndex, requested_at: Time) -> bool {
+    let settings = &cluster.parameters.settings;
+    let is_recent = |end: Time| end + settings.removal_timeout >= requested_at;
+    let mut silent_hosts = BTreeSet::new();
+    for record in cluster.faults.iter().filter(|record| record.end.is_none_or(is_recent)) {
+        match record.fault {
+            Fault::Stop(_) => {}
+            Fault::Crash(_) | Fault::PowerLoss(_) | Fault::Pause(_) | Fault::Partition(_) => {
+                silent_hosts.extend(record.hosts.iter().copied())
+            }
+            _ => return true,
+        }
+    }
+    silent_hosts.contains(&reader) || silent_hosts.len() >= settings.commit_copies
+}
+
 /// The connection has had every message up to `last_position`.
 pub(super) fn check_gap(
     cluster: &Cluster,
@@ -71,12 +90,15 @@ pub(super) fn check_gap(
     // One holder has evicted the next message, and the others have crashed or are unreachable.
     let is_partly_evicted = stores.is_evicted(last_position.unwrap_or(0) + 1)
         && (is_lost || cluster.has_fault_since(cluster.now, |fault| !matches!(fault, Fault::Stop(_))));
-    // A fault has delayed the start of a replay from the oldest position, and a message has reached its age limit meanwhile.
+    // A fault has delayed the start of a replay from the oldest position.
     let wait = cluster.now - requested_at;
-    let has_expired_in_wait = last_position.is_none()
+    let is_delayed = last_position.is_none()
         && wait >= MIN_REACH
-        && cluster.has_fault_since(requested_at, |fault| !matches!(fault, Fault::Stop(_)))
-        && missing_positions.iter().any(|&each| stores.is_old(each) && stores.measure_age(each) < duration + wait);
+        && cluster.has_fault_since(requested_at, |fault| !matches!(fault, Fault::Stop(_)));
+    let has_expired_in_wait =
+        missing_positions.iter().any(|&each| stores.is_old(each) && stores.measure_age(each) < duration + wait);
+    let is_wait_required =
+        is_lost || may_have_unreachable_message(cluster, cluster.clients.connections[index].host, requested_at);
     match (reason, start) {
         (HistoryGap::OtherGeneration | HistoryGap::FuturePosition, _) => return None,
         (HistoryGap::Lost, _) if is_lost => return None,
@@ -84,7 +106,11 @@ pub(super) fn check_gap(
             let is_fast = subscriber.is_fast_reader && !subscriber.was_blocked;
             return check_expiry_time(cluster, stores, &context, (cursor.position, requested_at)).filter(|_| is_fast);
         }
-        (HistoryGap::Expired, Start::Oldest) if has_expired_in_wait => return None,
+        (HistoryGap::Expired, Start::Oldest) if is_delayed && is_wait_required && has_expired_in_wait => return None,
+        (HistoryGap::Expired, Start::Oldest) if is_delayed && !is_wait_required => {
+            let text = format!("{context} and a wait of {wait:.2?}, although reachable daemons store every message");
+            return Some((ViolationKind::ExpiryInUnnecessaryWait, text));
+        }
         (HistoryGap::Expired, _) if is_expired || is_partly_evicted => return None,
         _ => {}
     }

@@ -52,6 +52,18 @@ fn find_sole_owner(cluster: &Cluster) -> Option<HostIndex> {
     owners.into_values().rfind(|hosts| hosts.len() == 1).map(|hosts| hosts[0])
 }
 
+/// Returns the last position that a nearly full store can withhold. It counts its oldest eighth in segments of unequal sizes.
+fn find_withheld_position(cluster: &HistoryCluster, limits: &[(Duration, usize)]) -> Option<u64> {
+    let is_nearly_full =
+        |&host: &HostIndex| 4 * cluster.get_counters(host).history_bytes as usize >= 3 * limits[host].1;
+    let quartiles = (0..limits.len()).filter(is_nearly_full).filter_map(|host| {
+        let mut messages = cluster.simulation.cluster.get_node(host)?.list_history_messages();
+        messages.sort_unstable();
+        messages.get(messages.len() / 4).map(|&[position, _]| position)
+    });
+    quartiles.max()
+}
+
 /// If `is_uneven`, all limits are equal, the holder groups can overlap, and uneven traffic fills the stores.
 fn run_random_limits(seed: u64, protocol_version: u8, is_uneven: bool) {
     let rng = &mut fastrand::Rng::with_seed(seed);
@@ -103,14 +115,16 @@ fn run_random_limits(seed: u64, protocol_version: u8, is_uneven: bool) {
         let sum_copied_bytes = |cluster: &HistoryCluster| {
             (0..host_count).map(|host| cluster.get_counters(host).history_copied_bytes).sum::<u64>()
         };
-        let copied_bytes = sum_copied_bytes(&cluster);
+        let (copied_bytes, withheld_position) = (sum_copied_bytes(&cluster), find_withheld_position(&cluster, &limits));
         cluster.simulation.run_for(REFERENCE_DELAY);
 
         let references = [None, Some(cursor)].map(|after| cluster.start_replay(reader, after, &["g0"]));
         let expected = cluster.wait_for_results(&references);
         let context = format!("{context}: results = {results:?}, expected = {expected:?}");
         // Even if every daemon answers, a replay omits the oldest eighth of a full store, which can move to another later.
-        let may_have_moved = early_result.is_none() && sum_copied_bytes(&cluster) > copied_bytes;
+        let may_have_moved = early_result.is_none()
+            && sum_copied_bytes(&cluster) > copied_bytes
+            && withheld_position.is_some_and(|position| results[0].start_position <= position);
         let is_complete = results[0].start_position <= expected[0].start_position;
         assert!(is_complete || results[0].gap.is_some() || may_have_moved, "the replay omits messages: {context}");
         assert!(results[1].gap.is_none() || expected[1].gap.is_some(), "{context}");
@@ -158,6 +172,23 @@ fn crashed_daemon_does_not_fail_a_replay_of_full_stores() {
         let results = cluster.wait_for_results(&replays);
         assert_eq!([results[0].gap, results[1].gap], [None, Some(HistoryGap::Expired)], "{results:?}");
     }
+}
+
+/// Bug 5005. The crashed leaf has stored no message, so the history is complete.
+#[test]
+fn replay_of_full_stores_from_the_oldest_position_survives_the_crash_of_a_leaf() {
+    let mut parameters = build_ring_parameters(7, 3);
+    parameters.tuning.replica_count = Some(5);
+    let mut cluster = start_cluster(parameters, &[(300 * SECOND, SIZES[2]); 7]);
+    cluster.simulation.run_for(3 * SECOND);
+    assert!((0..7).any(|host| cluster.get_counters(host).history_eviction_count > 0));
+    let leaf = cluster.list_hosts(Role::Leaf).pop().unwrap();
+    assert_eq!(cluster.get_counters(leaf).history_bytes, 0);
+    assert_eq!(cluster.run_replay(0, None, &["g0"]).gap, None);
+    cluster.simulation.cluster.inject_fault(Fault::Crash(vec![leaf]));
+    cluster.simulation.run_for(2 * SECOND);
+    let result = cluster.run_replay(0, None, &["g0"]);
+    assert!(result.gap.is_none() && result.message_count > 0, "the replay has the gap {:?}", result.gap);
 }
 
 /// The rest of bug 4361, which is open. The reader cannot tell this cluster from one with equal limits.
