@@ -201,6 +201,12 @@ fn version_from_before_a_rollback_is_ignored() {
     );
 }
 
+/// Bug 5003.
+#[test]
+fn failed_write_of_the_version_does_not_raise_it() {
+    assert_eq!(restart_cluster_at_version_8(std::fs::remove_file), 8);
+}
+
 /// Bug 4953.
 #[test]
 fn daemon_without_hosts_stores_no_version() {

@@ -175,7 +175,11 @@ impl EventLoop {
         let process_id = version_file::draw_process_id();
         let process_file = ProcessFile::open(config, process_id, vm_clock.as_ref());
         node_config.tuning.ended_process_id = process_file.as_ref().and_then(|file| file.ended_process_id);
-        let version_file = VersionFile::open(config, process_file.as_ref().and_then(|file| file.previous_id));
+        let version_file = VersionFile::open(
+            config,
+            process_file.as_ref().and_then(|file| file.previous_id),
+            generation_record.is_some(),
+        );
         node_config.tuning.last_protocol_version = version_file.version;
         let mut node = Node::new(node_config.clone(), process_id, now);
         node.inherit_token(token_file.token);

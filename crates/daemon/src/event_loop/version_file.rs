@@ -32,8 +32,9 @@ fn read_version(path: &Path) -> io::Result<Option<u8>> {
 }
 
 impl VersionFile {
-    /// `previous_id` is that in the process file, from whichever boot.
-    pub fn open(config: &Config, previous_id: Option<u64>) -> Self {
+    /// `previous_id` is that in the process file, from whichever boot. A process that `was_admitted` and has left no file
+    /// could not write it.
+    pub fn open(config: &Config, previous_id: Option<u64>, was_admitted: bool) -> Self {
         let path = (!config.file.hosts.is_empty()).then(|| build_state_path(config, ".version"));
         let stored_version = path.as_deref().and_then(|path| {
             read_version(path).unwrap_or_else(|error| {
@@ -42,7 +43,7 @@ impl VersionFile {
             })
         });
         let mut file = Self { path, version: stored_version.unwrap_or(u8::MAX) };
-        if previous_id.is_some_and(|id| id as u16 != PROCESS_ID_TAG) {
+        if previous_id.is_some_and(|id| id as u16 != PROCESS_ID_TAG) || (was_admitted && stored_version.is_none()) {
             file.store_version(config.node.tuning.supported_versions.min);
         }
         file
