@@ -7,7 +7,7 @@
 use crate::format::messages::history::{Expiry, Limit};
 
 /// Returns the highest position among the `limits` with the highest value.
-fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
+pub(super) fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
     limits.map(|limit| (limit.value, limit.position)).max().map_or(0, |(_, position)| position)
 }
 

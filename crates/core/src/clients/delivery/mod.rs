@@ -382,6 +382,8 @@ impl Delivery {
                 let recipient_count = self.groups.deliver_view(context.output, clients, &self.frame_buffer)?;
                 if self.groups.count_daemons() > daemon_count {
                     self.host_added_at = Some(context.now);
+                    // Its resuming clients resend without a report of their delay.
+                    self.groups.prefix_load.record_send_delay(context.now, context.get_absence_limit() / 2);
                 }
                 return Ok(recipient_count);
             }
