@@ -8,6 +8,6 @@
 
 **Fix.** Twice a second, a receive checks the socket for a hangup. If two checks in a row find one, it reads the remaining events ahead, as a request does, and advances the reconnection without waiting. The second check keeps a reader without a backlog on the ordinary path.
 
-**Cost and limits.** Each receive of a resuming connection reads the clock. Only receives advance the reconnection. It took up to five of them ([4723](bug-4723-reconnection-needs-several-receives.md)), and a replay above 2 MiB could expire ([4720](bug-4720-replay-expires-behind-backlog.md)). A paused daemon causes no hangup.
+**Cost and limits.** Each receive of a resuming connection reads the clock. Only receives advance the reconnection, and it takes up to five of them. The new connection holds about 2 MiB of its replay for a reader that is still busy, and the rest can expire. A paused daemon causes no hangup.
 
 **Test.** `test_slow_reader_rejoins_before_it_has_received_its_backlog` runs in every library.

@@ -10,4 +10,4 @@
 
 **Limits.** That check runs twice a second, so a leader with a backlog can still receive messages for half a second after the crash. Without `resume` there is no check, and `Deposed` overtakes a backlog at the term's expiry.
 
-**Test.** `test_deposed_precedes_the_backlog_of_an_ended_connection` runs in every library, with a receive and with a send as the first call. `test_deposed_precedes_the_backlog_without_resume` is an expected failure.
+**Test.** `test_deposed_precedes_the_backlog_of_an_ended_connection` runs in every library, with a receive and with a send as the first call.

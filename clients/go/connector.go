@@ -73,15 +73,6 @@ func (c *connector) pollAttempt() (*channel, error) {
 	}
 }
 
-// waitForAttempt waits until the running attempt has a result, for at most timeout.
-func (c *connector) waitForAttempt(timeout time.Duration) {
-	select {
-	case result := <-c.result:
-		c.result <- result
-	case <-time.After(timeout):
-	}
-}
-
 func (c *connector) startAttempt() {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancelAttempt = cancel

@@ -20,18 +20,6 @@ type readAheadEntry struct {
 
 func (q *readAheadQueue) isFull() bool { return q.maxEventBytes > 0 && q.eventBytes > q.maxEventBytes }
 
-// hasBacklog returns whether the first event is one of an ended connection.
-func (q *readAheadQueue) hasBacklog() bool {
-	if len(q.entries) == 0 {
-		return false
-	}
-	switch q.entries[0].event.(type) {
-	case *ConnectionLost, *ConnectFailed:
-		return false
-	}
-	return true
-}
-
 // pushEvent keeps only a few events for a program that never receives, however often it reconnects.
 func (q *readAheadQueue) pushEvent(event Event, continuation Start) {
 	if lastIndex := len(q.entries) - 1; lastIndex >= 0 {

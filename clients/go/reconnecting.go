@@ -216,9 +216,6 @@ func (c *ReconnectingConnection) handleEvent(channel *channel, event Event) bool
 	}
 	if c.resumer != nil {
 		delete(c.resumer.unansweredLeaves, removedTarget)
-		if progress, isProgress := event.(*Progress); isProgress {
-			c.resumer.isReplaying = progress.IsReplaying
-		}
 	}
 	_ = c.submitPendingJoins(channel, false)
 	view, isView := event.(*View)

@@ -11,9 +11,6 @@ import (
 // hangupCheckInterval is between two checks of Receive for the end of the connection behind its events.
 const hangupCheckInterval = 500 * time.Millisecond
 
-// handshakeWaitTimeout is how long an overdue check delays a backlog for an attempt that it has started.
-const handshakeWaitTimeout = 100 * time.Millisecond
-
 var (
 	errReconnecting   = &RefusedError{RefusalReconnecting}
 	errAwaitingCursor = &RefusedError{RefusalReconnecting}
@@ -43,9 +40,6 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 			return nil, err
 		}
 	}
-	if err := c.readAheadWhile(c.needsReplayReadAhead); err != nil {
-		return nil, err
-	}
 	c.applyOutcome()
 	switch {
 	case r.unreportedDenialCount > 0:
@@ -67,48 +61,16 @@ func (c *ReconnectingConnection) pollResumingEvent() (Event, error) {
 // the cursor could expire.
 func (c *ReconnectingConnection) reconnectBehindEvents() error {
 	r, channel := c.resumer, c.channel.Load()
-	wasDisconnected, isOverdue := r.wasDisconnected, time.Since(r.hangupCheckedAt) >= 2*hangupCheckInterval
+	wasDisconnected := r.wasDisconnected
 	r.hangupCheckedAt = time.Now()
 	r.wasDisconnected = channel == nil && len(r.readAhead.entries) > 0 || channel != nil && channel.detectHangup()
-	if !r.wasDisconnected {
+	if r.wasDisconnected {
+		c.elections.endTerms()
+	}
+	if !wasDisconnected || !r.wasDisconnected {
 		return nil
 	}
-	c.elections.endTerms()
-	if !wasDisconnected && !isOverdue {
-		return nil
-	}
-	earlierResult := c.connector.result
-	if err := c.readAheadWhile(c.isDisconnected); err != nil || !isOverdue || c.channel.Load() != nil {
-		return err
-	}
-	// The next Receive can be as late, so this one makes a whole attempt.
-	if c.connector.result == nil {
-		c.connector.startAttempt()
-	}
-	if r.readAhead.hasBacklog() && c.connector.result != earlierResult {
-		c.connector.waitForAttempt(handshakeWaitTimeout)
-	}
-	return c.readAheadWhile(c.isDisconnected)
-}
-
-// needsReplayReadAhead returns whether to replace the received events, because the daemon evicts a reader that does not
-// read. Half of the queue remains for the connection's end. A candidate stops at the end of the replay, because Deposed
-// would not overtake the queue.
-func (c *ReconnectingConnection) needsReplayReadAhead() bool {
-	r := c.resumer
-	hasSpace := 2*r.readAhead.eventBytes < r.readAhead.maxEventBytes
-	return len(r.readAhead.entries) > 0 && hasSpace && !c.isDisconnected() &&
-		(r.isReplaying || r.start != StartNow() && len(c.elections.byGroup) == 0)
-}
-
-func (c *ReconnectingConnection) isDisconnected() bool {
-	channel := c.channel.Load()
-	return channel == nil || !channel.acceptsRequests()
-}
-
-// readAheadWhile also ends once the next event needs a wait, or the queue is full.
-func (c *ReconnectingConnection) readAheadWhile(isNeeded func() bool) error {
-	for isNeeded() {
+	for ; channel == nil || !channel.acceptsRequests(); channel = c.channel.Load() {
 		if err := c.readEventAhead(); err == errReconnecting || err == ErrReceiveBufferFull {
 			break
 		} else if err != nil {
@@ -287,9 +249,7 @@ func (c *ReconnectingConnection) prepareRequest() (*channel, error) {
 // readEventAhead moves one result of pollEvent out of the stream.
 func (c *ReconnectingConnection) readEventAhead() error {
 	r := c.resumer
-	if c.isDisconnected() {
-		c.elections.endTerms()
-	}
+	c.elections.endTerms()
 	if r.readAhead.isFull() {
 		return ErrReceiveBufferFull
 	}

@@ -17,8 +17,6 @@ type resumption struct {
 	start Start
 	// isSubscribed is whether the current connection subscribes, so that it gets a cursor while its groups are idle.
 	isSubscribed bool
-	// isReplaying is whether it has subscribed from the past, and the Progress that ends the replay is not taken.
-	isReplaying bool
 	// unansweredLeaves has the leaves without a view. The messages up to that view are still due.
 	unansweredLeaves map[Target]leave
 	// lastLeaveID counts up from a random value, because the cluster has the leaves of all clients in one table.
@@ -81,7 +79,6 @@ func (r *resumption) openConnection(c *channel, m *memberships, sends *sendLog) 
 	} else {
 		r.start = StartNow()
 	}
-	r.isReplaying = r.start != StartNow()
 	if sends.predecessorQuery != nil {
 		r.openingFrames = append(r.openingFrames, sends.predecessorQuery)
 	}

@@ -43,10 +43,6 @@ export class Elections {
     this.#deadline = Infinity;
   }
 
-  get isEmpty(): boolean {
-    return this.#electionsByGroup.size === 0;
-  }
-
   /** For a connection that can renew no lease. The event `deposed` then precedes its remaining events. */
   endTerms(): void {
     if (this.#deadline !== Infinity) this.withdrawCandidacies();

@@ -28,12 +28,6 @@ export class EventQueue {
     return this.#entries.first;
   }
 
-  /** Whether the first event is one that a connection has delivered. */
-  get hasBacklog(): boolean {
-    const type = this.first?.event.type;
-    return type !== undefined && type !== "connection_lost" && type !== "connect_failed";
-  }
-
   /** One event of any size is within the limit. */
   exceedsLimit(limitBytes: number): boolean {
     return this.#totalBytes - measureEvent(this.first?.event) > limitBytes;

@@ -34,10 +34,6 @@ const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 500;
 // Between two checks of a receive for the end of the connection behind its events.
 const HANGUP_CHECK_INTERVAL_MS = 500;
-// For how long after the start of an attempt an overdue check delays a backlog for its handshake.
-const HANDSHAKE_WAIT_TIMEOUT_MS = 100;
-// How long one receive reads a replay ahead, which blocks the event loop.
-const MAX_READ_AHEAD_DURATION_MS = 20;
 
 function isPermanentFailure(error: Error): boolean {
   return error instanceof RejectedError && (error.reason === "unsupported_version" || error.reason === "invalid_name");
@@ -58,7 +54,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   /** The application's cursor at the start of `close`, which discards events and can reconnect. */
   #finalCursor: Cursor | undefined;
   #isConnecting = false;
-  #attemptStartTime = 0;
   #retryTime = 0;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
   #retryTimer: NodeJS.Timeout | undefined;
@@ -69,8 +64,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   #hangupCheckTime = 0;
   /** Whether the last such check has found no usable connection. */
   #wasDisconnected = false;
-  /** Until when the receives wait for the current attempt, although events are queued. */
-  #handshakeWaitDeadline: number | undefined;
 
   constructor(
     target: ConnectTarget,
@@ -172,8 +165,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.#isInTransition = true;
     try {
       if (this.#resumption !== undefined && performance.now() >= this.#hangupCheckTime) this.#reconnectBehindEvents();
-      if (this.#handshakeWaitDeadline !== undefined && this.#advanceAwaitedAttempt()) return undefined;
-      if (this.#resumption !== undefined) this.#readReplayAhead(this.#resumption);
       const event = this.#advanceToEvent();
       if (event !== undefined && event.type !== "message") this.#handleReceivedEvent(event);
       return event;
@@ -183,13 +174,10 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   }
 
   pollSocket(): boolean {
-    // The call's timeout has expired, and a queued event must settle it.
-    this.#handshakeWaitDeadline = undefined;
     return this.#channel.pollSocket();
   }
 
   getWakeupDelayMs(): number {
-    if (this.#handshakeWaitDeadline !== undefined) return this.#handshakeWaitDeadline - performance.now();
     const isWaiting = this.#member === undefined && !this.#isConnecting;
     return isWaiting ? this.#retryTime - performance.now() : this.elections.getScanDelayMs();
   }
@@ -287,15 +275,14 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     this.listener.handleChange();
   }
 
-  /** Advances a reconnection that unreceived events have delayed, or the cursor could expire. */
+  /** Advances a reconnection that unreceived events have delayed since the last check, or the cursor could expire. */
   #reconnectBehindEvents(): void {
     const channel = this.#channel;
     const wasDisconnected = this.#wasDisconnected;
-    const isOverdue = performance.now() >= this.#hangupCheckTime + HANGUP_CHECK_INTERVAL_MS;
     this.#hangupCheckTime = performance.now() + HANGUP_CHECK_INTERVAL_MS;
     this.#wasDisconnected = this.#member === undefined ? this.#events.first !== undefined : channel.hasHangup();
     if (this.#wasDisconnected) this.elections.endTerms();
-    if (!((wasDisconnected || isOverdue) && this.#wasDisconnected)) return;
+    if (!(wasDisconnected && this.#wasDisconnected)) return;
     try {
       while (
         channel.isReconnecting &&
@@ -304,45 +291,12 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     } catch (error) {
       if (!(error instanceof ReceiveBufferFullError)) throw error;
     }
-    if (!isOverdue || this.#member !== undefined) return;
-    // The next receive can be as late, so this one makes a whole attempt.
-    this.#retryTime = 0;
-    if (this.#advanceAttempt() || !this.#events.hasBacklog) return;
-    this.#handshakeWaitDeadline = this.#attemptStartTime + HANDSHAKE_WAIT_TIMEOUT_MS;
-  }
-
-  /** Returns whether the receives still wait for the attempt. */
-  #advanceAwaitedAttempt(): boolean {
-    const isRunning = this.#member === undefined && !this.#advanceAttempt();
-    if (isRunning && this.getWakeupDelayMs() > 0) return true;
-    this.#handshakeWaitDeadline = undefined;
-    return false;
-  }
-
-  /**
-   * Replaces the events that the application has received from the queue, because the daemon evicts a reader that does
-   * not read. Half of the queue remains for the end of this connection. A candidate stops at the end of the replay,
-   * because `deposed` would not overtake the queue.
-   */
-  #readReplayAhead(resumption: Resumption): void {
-    if (this.#events.first === undefined) return;
-    const channel = this.#channel;
-    const deadline = performance.now() + MAX_READ_AHEAD_DURATION_MS;
-    while (
-      performance.now() < deadline &&
-      (resumption.isReplaying || (resumption.start !== "now" && this.elections.isEmpty)) &&
-      this.#member !== undefined &&
-      channel.isWritable &&
-      this.#events.first !== undefined &&
-      !this.#events.exceedsLimit(channel.session.maxReadAheadBytes / 2) &&
-      (this.#readEventAhead(this.#member) || channel.pollSocket())
-    );
   }
 
   /** Returns whether the state has changed. */
   #readEventAhead({ connectionId }: Member): boolean {
     const { session } = this.#channel;
-    if (!this.#channel.isWritable) this.elections.endTerms();
+    this.elections.endTerms();
     if (!this.#isClosed && this.#events.exceedsLimit(session.maxReadAheadBytes)) {
       throw new ReceiveBufferFullError("the events before the next connection");
     }
@@ -414,7 +368,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     if (event.type === "message") {
       return this.#resumption?.isIgnoredMessage(event) || this.elections.handleEvent(event, ownId, false);
     }
-    if (event.type === "progress" && this.#resumption !== undefined) this.#resumption.isReplaying = event.isReplaying;
     const memberships = this.#memberships;
     const removal = memberships.handleEvent(event, ownId);
     if (removal?.isRefused) this.elections.removeElection(removal.key);
@@ -439,7 +392,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
   #scheduleAttempt(): void {
     this.#channel.resetConnection();
     this.#isConnecting = false;
-    this.#handshakeWaitDeadline = undefined;
     this.#retryTime = performance.now() + this.#retryDelayMs;
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_DELAY_MS);
   }
@@ -449,7 +401,6 @@ export class Reconnector implements EventSource<ReconnectingEvent>, Closable {
     if (!this.#isConnecting) {
       if (performance.now() < this.#retryTime) return false;
       this.#isConnecting = true;
-      this.#attemptStartTime = performance.now();
       this.#channel.startConnection();
     }
     const { member, generation, endError } = this.#channel.session;

@@ -44,8 +44,6 @@ export class Resumption implements PendingFrames {
   start: Start = "now";
   /** The ids of the sends that were last discarded. Each unknown outcome has another array. */
   unknownSends: readonly number[] = [];
-  /** Whether the connection has a replay, and the progress event that ends it is not taken. */
-  isReplaying = false;
 
   /** The first frames of the current connection that it has yet to accept. */
   #openingFrames: Buffer[] = [];
@@ -125,7 +123,6 @@ export class Resumption implements PendingFrames {
     this.#firstHeldId = this.#isSubscribed && (this.start === "now" || this.start === "oldest") ? 0 : Infinity;
     if (this.#isSubscribed) this.#openingFrames.push(encodeResubscribe(this.start, targets, leaveIds));
     else this.start = "now";
-    this.isReplaying = this.start !== "now";
     if (sends.predecessorFrame !== undefined) this.#openingFrames.push(sends.predecessorFrame);
   }
 

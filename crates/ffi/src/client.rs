@@ -104,10 +104,10 @@ impl Client {
         }
     }
 
-    pub fn try_receive(&mut self, waits_for_handshake: bool) -> Result<Option<ReconnectingEvent>> {
+    pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         match self {
             Self::Plain { connection, .. } => Ok(connection.try_receive()?.map(ReconnectingEvent::Received)),
-            Self::Reconnecting(connection) => connection.poll_receive(waits_for_handshake),
+            Self::Reconnecting(connection) => connection.try_receive(),
         }
     }
 

@@ -161,7 +161,7 @@ pub unsafe extern "C" fn ordercast_receive(
         let mut timeout = Timeout::new(convert_timeout(timeout_ms));
         loop {
             let wait = lock_client(connection, |client| {
-                if let Some(event) = client.try_receive(timeout_ms != 0)? {
+                if let Some(event) = client.try_receive()? {
                     *output = export_event(event, client);
                     return Ok(None);
                 }

@@ -42,9 +42,6 @@ class Elections:
             election.withdraw_candidacy(_read_clock())
         self._deadline = math.inf
 
-    def is_empty(self) -> bool:
-        return not self._by_group
-
     def end_terms(self) -> None:
         """For a connection that can renew no lease. `Deposed` then precedes its remaining events."""
         if self._deadline != math.inf:

@@ -32,7 +32,6 @@ from ._events import (
     Member,
     Message,
     NoticeReason,
-    Progress,
     ReconnectingEvent,
     RejectReason,
     Service,
@@ -249,8 +248,6 @@ class Reconnector:
             raise
         own_id, is_superseded_view, is_ignored = self._member.connection_id, False, False
         if type(event) is not Message:
-            if type(event) is Progress and self._resumption is not None:
-                self._resumption.is_replaying = event.is_replaying
             if (removal := self._memberships.handle_event(event, own_id)) is not None:
                 self._handle_removal(*removal)
             is_superseded_view = self._memberships.is_superseded_view(event)

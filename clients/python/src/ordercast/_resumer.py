@@ -33,15 +33,13 @@ from ._events import (
     Target,
     View,
 )
-from ._reconnector import _MAX_STEP_DURATION, Reconnector, check_application_group
+from ._reconnector import Reconnector, check_application_group
 from ._resumption import Resumption
 
 # What an event and each of its members take besides a payload.
 _OVERHEAD_BYTES: Final = 64
 # Between two checks of a receive for the end of the connection behind its events.
 _HANGUP_CHECK_INTERVAL: Final = 0.5
-# How long an overdue check delays a backlog for the handshake of an attempt that it has started.
-_HANDSHAKE_WAIT_TIMEOUT: Final = 0.1
 
 
 class _Entry(NamedTuple):
@@ -87,11 +85,6 @@ class Resumer(Reconnector):
         self._former_denial_count = 0
         # The time of the next check for a hangup, and whether the last one has found no usable connection.
         self._hangup_check_time, self._was_disconnected = 0.0, False
-
-    def receive_event(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
-        if self._read_ahead or monotonic() >= self._hangup_check_time:
-            return self._receive_after_read_ahead(timeout)
-        return super().receive_event(timeout)
 
     def subscribe(self, targets: list[Target], start: Start, timeout: float | None) -> Operation:
         self._resumption.reserve_joins(list(map(check_application_group, targets)), self._memberships)
@@ -227,19 +220,6 @@ class Resumer(Reconnector):
                 self._calls.current.recovery = None
         return send_ids[0]
 
-    def _receive_after_read_ahead(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
-        """Other threads and tasks run during the wait for a handshake, and between the steps of a long read-ahead."""
-        self._require_open()
-        if monotonic() >= self._hangup_check_time and (wait := self._reconnect_behind_events()) is not None:
-            yield wait._replace(timeout=min(wait.timeout, _HANDSHAKE_WAIT_TIMEOUT))
-            self._require_open()
-            with suppress(ReceiveBufferFullError):
-                self._advance_reconnection()
-        while not self._read_replay_ahead():
-            yield self.channel._create_idle_wait(0)
-            self._require_open()
-        return (yield from super().receive_event(timeout))
-
     def _poll_event(self) -> ReconnectingEvent | Wait | None:
         if monotonic() >= self._hangup_check_time:
             self._reconnect_behind_events()
@@ -259,10 +239,8 @@ class Resumer(Reconnector):
             return OutcomeUnknown(self._unknown_sends)
         return super()._poll_event()
 
-    def _reconnect_behind_events(self) -> Wait | None:
-        """Advances a reconnection that unreceived events have delayed. Returns the wait that should delay them."""
-        earlier_handshake = self._handshake
-        is_overdue = monotonic() >= self._hangup_check_time + _HANGUP_CHECK_INTERVAL
+    def _reconnect_behind_events(self) -> None:
+        """Advances a reconnection that unreceived events have delayed since the last check. The cursor can expire."""
         self._hangup_check_time, channel = monotonic() + _HANGUP_CHECK_INTERVAL, self.channel
         is_disconnected = (
             bool(self._read_ahead) if self._member is None else channel._is_write_closed or channel._has_hangup()
@@ -270,46 +248,13 @@ class Resumer(Reconnector):
         if is_disconnected:
             self._elections.end_terms()
         was_disconnected, self._was_disconnected = self._was_disconnected, is_disconnected
-        if not ((was_disconnected or is_overdue) and is_disconnected):
-            return None
+        if not (was_disconnected and is_disconnected):
+            return
         if self._member is not None:
             channel._is_write_closed, channel._unwritten = True, memoryview(b"")
         with suppress(ReceiveBufferFullError):
-            self._advance_reconnection()
-            if is_overdue and self._member is None:
-                # The next receive can be as late, so this one makes a whole attempt.
-                self._retry_time = 0.0
-                wait, entries = self._advance_reconnection(), self._read_ahead
-                has_backlog = entries and type(entries[0].event) not in (ConnectionLost, ConnectFailed)
-                if wait is not None and wait.needs_read and has_backlog and self._handshake is not earlier_handshake:
-                    return wait
-        return None
-
-    def _is_disconnected(self) -> bool:
-        return self._member is None or self.channel._is_write_closed
-
-    def _advance_reconnection(self) -> Wait | None:
-        """Returns `None` once there is a connection."""
-        wait = None
-        while wait is None and self._is_disconnected():
-            wait = self._read_event_ahead(False)
-        return wait
-
-    def _read_replay_ahead(self) -> bool:
-        """Replaces the received entries, because the daemon evicts a reader that does not read.
-
-        Half of the queue remains for the end of this connection. A candidate stops at the end of the replay, because
-        `Deposed` would not overtake the queue. Returns False if it needs another step.
-        """
-        entries, resumption, step_end_time = self._read_ahead, self._resumption, monotonic() + _MAX_STEP_DURATION
-        includes_live_events = resumption.start is not None and self._elections.is_empty()
-        while (resumption.is_replaying or includes_live_events) and entries and not self._is_disconnected():
-            has_space = 2 * (entries[-1].end_bytes - entries[0].end_bytes) < self._max_read_ahead_bytes
-            if not has_space or self._read_event_ahead(False) is not None:
-                break
-            if monotonic() >= step_end_time:
-                return False
-        return True
+            while (self._member is None or self.channel._is_write_closed) and self._read_event_ahead(False) is None:
+                pass
 
     def _restore_entry(self, entry: _Entry, error: BaseException) -> None:
         if not self._read_ahead or self._read_ahead[0] is not entry:
@@ -386,8 +331,7 @@ class Resumer(Reconnector):
 
     def _read_event_ahead(self, is_closing: bool) -> Wait | None:
         """A program that never receives keeps only a few events, however often it reconnects."""
-        if self._is_disconnected():
-            self._elections.end_terms()
+        self._elections.end_terms()
         entries, call = self._read_ahead, self._calls.current
         if entries and entries[-1].end_bytes - entries[0].end_bytes > self._max_read_ahead_bytes and not is_closing:
             raise ReceiveBufferFullError(f"{len(entries)} unreceived events precede the next connection; receive them")

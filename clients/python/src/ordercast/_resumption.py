@@ -45,8 +45,6 @@ class Resumption:
         """The first frames of the current connection that it has yet to accept."""
         self.changes: deque[Change] = deque()
         """The changes that it has yet to accept."""
-        self.is_replaying = False
-        """Whether it has a replay, and the `Progress` that ends it is not taken."""
         # Whether it has subscribed, so that it gets a cursor even while its groups are idle.
         self._is_subscribed = False
         # The id of the first send after the current connection's subscription, if that starts without a cursor.
@@ -77,7 +75,6 @@ class Resumption:
         self.changes = deque(Change(leave.send_id, self._encode_change(target, False)) for target, leave in leaves)
         self.changes += (Change(sends.next_send_id, _codec.encode_change(target, True)) for target in elections)
         self._is_subscribed, self.start = bool(targets), self.start if targets else None
-        self.is_replaying = self.start is not None
         self._first_held_id = 0 if targets and not isinstance(self.start, Cursor) else None
         self.opening_frames = deque([_codec.encode_subscribe(self.start, targets, leave_ids)] if targets else [])
         if sends.predecessor_frame is not None:

@@ -4,9 +4,6 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
-
-use crate::poller::convert_duration;
 use crate::registration::Registration;
 use crate::{ConnectOptions, Error, ReconnectingConnection, ReconnectingEvent, Result, Service, example};
 
@@ -53,16 +50,6 @@ impl AsyncReconnectingConnection {
     /// Like [`ReconnectingConnection::receive`].
     pub async fn receive(&mut self) -> Result<ReconnectingEvent> {
         tokio::task::coop::consume_budget().await;
-        if let Some(event) = self.inner.reconnect_behind_events()? {
-            return Ok(event);
-        }
-        if let Some(timeout) = self.inner.take_handshake_timeout()
-            && let Ok(descriptor) = self.inner.get_descriptor().try_clone_to_owned()
-        {
-            // The runtime can lack timers. After an error, a later receive completes the attempt.
-            let wait = move || poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&convert_duration(timeout)));
-            let _ = tokio::task::spawn_blocking(wait).await;
-        }
         loop {
             if let Some(event) = self.inner.try_receive()? {
                 return Ok(event);

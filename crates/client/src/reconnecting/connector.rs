@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ordercast_wire::handshake::capability;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -26,7 +26,6 @@ struct Attempt {
     thread: JoinHandle<Result<Connection>>,
     /// Its drop ends the handshake.
     socket_copy: ProcessSocket,
-    started_at: Instant,
 }
 
 #[derive(Debug)]
@@ -76,21 +75,6 @@ impl Connector {
         Some(result)
     }
 
-    /// Starts an attempt before the end of the retry delay, unless one is running. Only call it without a connection.
-    pub fn skip_retry_delay(&mut self) {
-        if self.attempt.is_none() {
-            set_timer(&self.timer, None);
-            if self.start_attempt().is_err() {
-                self.schedule_attempt();
-            }
-        }
-    }
-
-    /// Returns the time since the start of the running attempt.
-    pub fn get_attempt_age(&self) -> Option<Duration> {
-        self.attempt.as_ref().map(|attempt| attempt.started_at.elapsed())
-    }
-
     pub fn discard_connection(&mut self, mut connection: Connection) {
         connection.signal_waiters();
         // A child of `fork` can have a copy of the descriptor, so closing it does not deregister it.
@@ -120,7 +104,7 @@ impl Connector {
             set_timer(&timer, Some(Duration::ZERO));
             result
         })?;
-        self.attempt = Some(Attempt { thread, socket_copy, started_at: Instant::now() });
+        self.attempt = Some(Attempt { thread, socket_copy });
         Ok(())
     }
 

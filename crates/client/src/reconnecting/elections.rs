@@ -53,10 +53,6 @@ impl Elections {
         self.deadline = None;
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_group.is_empty()
-    }
-
     /// For a connection that can renew no lease. `Deposed` then precedes its remaining events.
     pub fn end_terms(&mut self) {
         if self.deadline.is_some() {

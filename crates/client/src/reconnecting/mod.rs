@@ -181,7 +181,7 @@ impl ReconnectingConnection {
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<ReconnectingEvent> {
         let mut start = None;
         loop {
-            if let Some(event) = self.poll_receive(timeout != Some(Duration::ZERO))? {
+            if let Some(event) = self.try_receive()? {
                 return Ok(event);
             }
             let elapsed = start.get_or_insert_with(Instant::now).elapsed();
@@ -191,18 +191,11 @@ impl ReconnectingConnection {
 
     /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
-        self.poll_receive(false)
-    }
-
-    /// Like [`ReconnectingConnection::try_receive`]. With `waits_for_handshake`, an overdue check can block briefly.
-    #[doc(hidden)]
-    pub fn poll_receive(&mut self, waits_for_handshake: bool) -> Result<Option<ReconnectingEvent>> {
-        if let Some(event) = self.reconnect_behind_events()? {
+        self.owner.require_owner()?;
+        if self.resumption.is_some()
+            && let Some(event) = self.reconnect_behind_events()?
+        {
             return Ok(Some(event));
-        }
-        if waits_for_handshake && let Some(timeout) = self.take_handshake_timeout() {
-            self.wait_for_descriptor(Some(timeout))?;
-            return self.try_receive();
         }
         let event = match self.read_ahead.take_event()? {
             None => self.poll_event()?,
@@ -305,8 +298,8 @@ impl ReconnectingConnection {
                 return true;
             }
         } else {
-            if let (Event::Progress { is_replaying, .. }, Some(resumption)) = (event, &mut self.resumption) {
-                resumption.handle_progress(*is_replaying);
+            if let (Event::Progress { .. }, Some(resumption)) = (event, &mut self.resumption) {
+                resumption.handle_progress();
             }
             if let Some((target, is_refused)) = self.memberships.handle_event(event, own_id) {
                 if let (Target::Group(group), true) = (&target, is_refused) {

@@ -7,14 +7,12 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{ReconnectingConnection, ReconnectingEvent, Resumption};
-use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result, Start};
+use crate::{Connection, Cursor, Error, Event, Member, Refusal, Result};
 
 /// What an event and each of its names take besides their bytes.
 const OVERHEAD_BYTES: usize = 64;
 /// Between two checks of a receive for the end of the connection behind its events.
 const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// For how long after the start of an attempt an overdue check delays a backlog for its handshake.
-const HANDSHAKE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub struct Entry {
@@ -39,8 +37,6 @@ pub struct ReadAhead {
     hangup_check_at: Duration,
     /// Whether the last such check has found no usable connection.
     was_disconnected: bool,
-    /// Whether the current receive has made an overdue check, which has left an attempt running.
-    is_handshake_awaited: bool,
 }
 
 impl ReadAhead {
@@ -120,109 +116,30 @@ impl ReconnectingConnection {
         self.connection.as_ref().map_or(0, Connection::get_reported_denial_count)
     }
 
-    /// Advances a reconnection or a replay that the unreceived events have delayed since the last check, or else the
-    /// cursor could expire. Returns an event that cannot wait behind those.
+    /// Advances a reconnection that the unreceived events have delayed since the last check, or else the cursor could
+    /// expire. Returns an event that cannot wait behind those.
     pub(super) fn reconnect_behind_events(&mut self) -> Result<Option<ReconnectingEvent>> {
-        self.owner.require_owner()?;
-        if self.resumption.is_none() {
+        let now: Duration = clock_gettime(ClockId::MonotonicCoarse).try_into().expect("the time is positive");
+        if now < self.read_ahead.hangup_check_at {
             return Ok(None);
         }
-        self.read_ahead.is_handshake_awaited = false;
-        let now: Duration = clock_gettime(ClockId::MonotonicCoarse).try_into().expect("the time is positive");
-        let result =
-            if now < self.read_ahead.hangup_check_at { self.read_replay_ahead() } else { self.check_hangup(now) };
-        match result {
-            Ok(()) | Err(Error::Refused(_) | Error::ReceiveBufferFull) => Ok(None),
-            Err(Error::OutcomeUnknown { unknown_sends }) => {
-                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends }))
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Returns for how long the current receive should wait for the descriptor. The next check is then due at once.
-    pub(super) fn take_handshake_timeout(&mut self) -> Option<Duration> {
-        if !std::mem::take(&mut self.read_ahead.is_handshake_awaited) {
-            return None;
-        }
-        let has_backlog = matches!(self.read_ahead.get_first_entry()?.event, ReconnectingEvent::Received(_));
-        let timeout = HANDSHAKE_WAIT_TIMEOUT.saturating_sub(self.connector.get_attempt_age()?);
-        if !has_backlog || timeout.is_zero() {
-            return None;
-        }
-        self.read_ahead.hangup_check_at -= HANGUP_CHECK_INTERVAL;
-        Some(timeout)
-    }
-
-    fn check_hangup(&mut self, now: Duration) -> Result<()> {
-        let is_overdue = now >= self.read_ahead.hangup_check_at + HANGUP_CHECK_INTERVAL;
         self.read_ahead.hangup_check_at = now + HANGUP_CHECK_INTERVAL;
         let is_disconnected =
             self.connection.as_ref().map_or(!self.read_ahead.entries.is_empty(), Connection::has_hangup);
         if is_disconnected {
             self.elections.end_terms();
         }
-        let was_disconnected = std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected);
-        match is_disconnected {
-            false => self.read_replay_ahead(),
-            true if was_disconnected || is_overdue => self.advance_reconnection(is_overdue),
-            true => Ok(()),
+        if !(std::mem::replace(&mut self.read_ahead.was_disconnected, is_disconnected) && is_disconnected) {
+            return Ok(None);
         }
-    }
-
-    /// After an overdue check, the next receive can be as late, so this one makes a whole attempt.
-    fn advance_reconnection(&mut self, is_overdue: bool) -> Result<()> {
         self.read_ahead.is_connection_closing = true;
-        let result = self.restore_connection();
-        if !is_overdue || self.connection.is_some() || !matches!(result, Err(Error::Refused(_))) {
-            return result;
-        }
-        self.connector.skip_retry_delay();
-        self.read_ahead.is_handshake_awaited = true;
-        Ok(())
-    }
-
-    /// Replaces the events that the application has received from the queue, because the daemon evicts a reader that
-    /// does not read. Half of the queue remains for the end of this connection. A candidate stops at the end of the
-    /// replay, because `Deposed` would not overtake the queue.
-    fn read_replay_ahead(&mut self) -> Result<()> {
-        while !self.read_ahead.entries.is_empty()
-            && self.read_ahead.max_event_bytes.is_some_and(|max_bytes| 2 * self.read_ahead.event_bytes < max_bytes)
-            && self.resumption.as_ref().is_some_and(|resumption| {
-                resumption.is_replaying || (resumption.start != Start::Now && self.elections.is_empty())
-            })
-            && self.connection.as_ref().is_some_and(Connection::is_open)
-        {
-            if !self.read_event_ahead()? {
-                // That read has consumed the descriptor's signal, although the queue has events.
-                self.connection.iter().for_each(Connection::signal_waiters);
-                break;
+        match self.restore_connection() {
+            Ok(()) | Err(Error::Refused(_) | Error::ReceiveBufferFull) => Ok(None),
+            Err(Error::OutcomeUnknown { unknown_sends }) => {
+                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends }))
             }
+            Err(error) => Err(error),
         }
-        Ok(())
-    }
-
-    /// Moves one result of `poll_event` out of the stream, and returns whether there was one.
-    fn read_event_ahead(&mut self) -> Result<bool> {
-        let (cursor, generation) = (self.get_stream_cursor(), self.generation);
-        let denial_count = self.get_reported_denial_count();
-        match self.poll_event() {
-            Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
-                return Err(Error::OutcomeUnknown { unknown_sends });
-            }
-            Ok(Some(_)) if self.read_ahead.is_discarding => {}
-            Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
-            Ok(None) => return Ok(false),
-            // A flush can have reported it already.
-            Err(Error::SendDenied { .. }) => {
-                self.read_ahead.denial_count += self.get_reported_denial_count() - denial_count
-            }
-            Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
-            // The next claim with that lease is denied too.
-            Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
-            Err(error) => return Err(error),
-        }
-        Ok(true)
     }
 
     /// Reads events until a request is possible. After a refusal, the descriptor signals when to retry.
@@ -237,8 +154,23 @@ impl ReconnectingConnection {
             if max_event_bytes.is_some_and(|max_bytes| event_bytes > max_bytes) && !is_discarding {
                 return Err(Error::ReceiveBufferFull);
             }
-            if !self.read_event_ahead()? {
-                break;
+            let (cursor, generation) = (self.get_stream_cursor(), self.generation);
+            let denial_count = self.get_reported_denial_count();
+            match self.poll_event() {
+                Ok(Some(ReconnectingEvent::OutcomeUnknown { unknown_sends })) => {
+                    return Err(Error::OutcomeUnknown { unknown_sends });
+                }
+                Ok(Some(_)) if self.read_ahead.is_discarding => {}
+                Ok(Some(event)) => self.read_ahead.push_event(event, cursor, generation),
+                Ok(None) => break,
+                // A flush can have reported it already.
+                Err(Error::SendDenied { .. }) => {
+                    self.read_ahead.denial_count += self.get_reported_denial_count() - denial_count
+                }
+                Err(Error::SendsDenied { count }) => self.read_ahead.denial_count += count,
+                // The next claim with that lease is denied too.
+                Err(Error::InvalidArgument(_)) if self.connection.is_some() => {}
+                Err(error) => return Err(error),
             }
             has_read = true;
         }

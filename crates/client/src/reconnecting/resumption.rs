@@ -33,8 +33,6 @@ pub struct Resumption {
     is_subscribed: bool,
     /// Whether it has had a `Progress`. An earlier cursor, such as a direct message's, precedes the subscription.
     has_progress: bool,
-    /// Whether it has subscribed from the past, and has not had the `Progress` that ends the replay.
-    pub is_replaying: bool,
     /// Whether the current connection has asked for the awaited outcome. The subscription can fill its socket.
     has_requested_outcome: bool,
     /// The leaves without a view, each with its `send_id` and its own id. The messages up to that view are still due.
@@ -55,7 +53,6 @@ impl Resumption {
             start: Start::Now,
             is_subscribed: false,
             has_progress: false,
-            is_replaying: false,
             has_requested_outcome: false,
             unanswered_leaves: HashMap::new(),
             last_leave_id,
@@ -103,7 +100,7 @@ impl Resumption {
         }));
         self.changes.make_contiguous().sort_by_key(|change| change.send_id);
         (self.is_subscribed, self.has_requested_outcome) = (!targets.is_empty(), false);
-        (self.has_progress, self.is_replaying) = (false, self.is_subscribed && self.start != Start::Now);
+        self.has_progress = false;
         if self.is_subscribed {
             connection.resubscribe_targets(self.start, &targets, &leave_ids)?;
         } else {
@@ -130,8 +127,8 @@ impl Resumption {
         }
     }
 
-    pub fn handle_progress(&mut self, is_replaying: bool) {
-        (self.has_progress, self.is_replaying) = (true, is_replaying);
+    pub fn handle_progress(&mut self) {
+        self.has_progress = true;
     }
 
     /// The daemon omits only the messages of the current connection.

@@ -52,10 +52,6 @@ final class Elections {
     deadline = Clock.NEVER;
   }
 
-  boolean isEmpty() {
-    return electionsByGroup.isEmpty();
-  }
-
   /** For a connection that can renew no lease. Deposed then precedes its remaining events. */
   void endTerms() {
     if (deadline != Clock.NEVER) {

@@ -26,11 +26,6 @@ final class EventQueue {
     return sentinel.next == sentinel;
   }
 
-  /** Returns whether the first event is one that a connection has delivered. */
-  boolean hasBacklog() {
-    return sentinel.next.event instanceof Event;
-  }
-
   /** One event of any size is within the limit. */
   boolean exceedsLimit(long limitBytes) {
     return totalBytes > limitBytes && totalBytes - measureEvent(sentinel.next) > limitBytes;

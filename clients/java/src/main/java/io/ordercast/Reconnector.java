@@ -19,8 +19,6 @@ final class Reconnector {
   private static final double MAX_RETRY_DELAY_MS = 500;
   // Between two checks of a receive for the end of the connection behind its events.
   private static final double HANGUP_CHECK_INTERVAL_MS = 500;
-  // For how long after the start of an attempt an overdue check delays a backlog for its handshake.
-  private static final double HANDSHAKE_WAIT_TIMEOUT_MS = 100;
 
   private final ConnectOptions options;
   private final byte[] hello;
@@ -45,7 +43,6 @@ final class Reconnector {
   private boolean isConnecting;
   private boolean isClosed;
   private double retryTime;
-  private double attemptStartTime;
   private double retryDelayMs = MIN_RETRY_DELAY_MS;
   private String reportedFailure;
   private double hangupCheckTime = Clock.readTime();
@@ -237,14 +234,13 @@ final class Reconnector {
    * Advances a reconnection that the unreceived events have delayed since the last check, or else
    * the cursor could expire.
    */
-  private void reconnectBehindEvents() throws OrdercastException, InterruptedException {
-    boolean isOverdue = Clock.readTime() >= hangupCheckTime + HANGUP_CHECK_INTERVAL_MS;
+  private void reconnectBehindEvents() throws OrdercastException {
     hangupCheckTime = Clock.readTime() + HANGUP_CHECK_INTERVAL_MS;
     boolean isDisconnected = member == null ? !events.isEmpty() : channel.hasHangup();
     if (isDisconnected) {
       elections.endTerms();
     }
-    boolean isDue = (wasDisconnected || isOverdue) && isDisconnected;
+    boolean isDue = wasDisconnected && isDisconnected;
     wasDisconnected = isDisconnected;
     try {
       while (isDue) {
@@ -254,46 +250,12 @@ final class Reconnector {
     } catch (ReceiveBufferFullException expected) {
       // A later check continues, after the application has received some of those events.
     }
-    if (isDisconnected && isOverdue) {
-      completeAttempt();
-    }
-  }
-
-  /** After an overdue check, the next receive can be as late, so this one makes a whole attempt. */
-  private void completeAttempt() throws OrdercastException, InterruptedException {
-    retryTime = Clock.readTime();
-    while (member == null && !advanceAttempt() && isConnecting) {
-      double deadline = attemptStartTime + HANDSHAKE_WAIT_TIMEOUT_MS;
-      if (!events.hasBacklog() || Clock.readTime() >= deadline) {
-        return;
-      }
-      channel.awaitChange(deadline);
-      requireOpen();
-    }
-  }
-
-  /**
-   * Replaces the events that the application has received from the queue, because the daemon evicts
-   * a reader that does not read. Half of the queue remains for the connection's end. A candidate
-   * stops at the end of the replay, because Deposed would not overtake the queue.
-   */
-  private void readReplayAhead() throws ReceiveBufferFullException {
-    while ((resumption.isReplaying || resumption.start != Start.NOW && elections.isEmpty())
-        && member != null
-        && !events.isEmpty()
-        && !events.exceedsLimit(channel.session.getMaxReadAheadBytes() / 2)) {
-      if (channel.isWriteClosed() || !readEventAhead()) {
-        return;
-      }
-    }
   }
 
   /** Returns whether the state has changed. */
   private boolean readEventAhead() throws ReceiveBufferFullException {
     Session session = channel.session;
-    if (channel.isWriteClosed()) {
-      elections.endTerms();
-    }
+    elections.endTerms();
     if (!isClosed && events.exceedsLimit(session.getMaxReadAheadBytes())) {
       throw new ReceiveBufferFullException("the events before the next connection");
     }
@@ -320,13 +282,10 @@ final class Reconnector {
   }
 
   /** Returns null if the next event needs a wait. */
-  private ReconnectingEvent takeEvent() throws OrdercastException, InterruptedException {
+  private ReconnectingEvent takeEvent() throws OrdercastException {
     requireOpen();
     if (resumption != null && Clock.readTime() >= hangupCheckTime) {
       reconnectBehindEvents();
-    }
-    if (resumption != null) {
-      readReplayAhead();
     }
     while (true) {
       if (member != null && elections.getScanDelayMs() <= 0) {
@@ -397,9 +356,6 @@ final class Reconnector {
       return resumption != null && resumption.isIgnored(message)
           || elections.handleMessage(message, ownId);
     }
-    if (resumption != null && event instanceof Event.Progress progress) {
-      resumption.isReplaying = progress.isReplaying();
-    }
     Memberships.Removal removal = memberships.handleEvent(event, ownId);
     if (removal != null && removal.isRefused()) {
       removeElection(removal.target());
@@ -455,7 +411,6 @@ final class Reconnector {
   private boolean advanceAttempt() throws OrdercastException {
     if (!isConnecting && Clock.readTime() >= retryTime) {
       isConnecting = true;
-      attemptStartTime = Clock.readTime();
       channel.startConnection(hello);
     }
     if (!isConnecting || !channel.isHandshakeComplete()) {

@@ -34,9 +34,6 @@ final class Resumption implements PendingFrames {
   /** The ids of the sends that were last discarded. Each unknown outcome has another list. */
   List<Long> unknownSends;
 
-  /** Whether the connection has a replay, and the progress event that ends it is not taken. */
-  boolean isReplaying;
-
   private final Memberships memberships;
 
   /** The first frames of the current connection that it has yet to accept. */
@@ -149,7 +146,6 @@ final class Resumption implements PendingFrames {
     } else {
       start = Start.NOW;
     }
-    isReplaying = start != Start.NOW;
     if (sends.predecessorFrame != null) {
       openingFrames.add(sends.predecessorFrame);
     }
