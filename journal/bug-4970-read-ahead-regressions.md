@@ -14,3 +14,5 @@
 **Decision.** Both commits are undone. The regressions needed only a backlog at a crash, and the two original bugs need a reader that is `history_ms` behind, or that receives only a few times within it.
 
 **Lesson.** The queue's emptiness also orders outcomes and election events, and the daemon measures a reader by what it takes. A next attempt should read ahead only as many bytes as the application has taken, or report the application's progress to the daemon instead.
+
+**Test.** `tests/open_bugs/fixed_5021_read_ahead_evicts_reader_with_backlog.py`.
