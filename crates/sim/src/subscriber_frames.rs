@@ -45,6 +45,8 @@ pub(crate) struct SubscriberState {
     replayed_count: usize,
     /// The start and the time of a SUBSCRIBE that asks for a replay.
     pub replay_request: Option<(Start, Time)>,
+    /// Whether a target of that SUBSCRIBE is a prefix.
+    pub replays_prefix: bool,
     /// The time of the first PROGRESS outside a replay.
     pub live_at: Option<Time>,
     gap: Option<HistoryGap>,
@@ -89,6 +91,7 @@ impl Default for SubscriberState {
             start_position: None,
             replayed_count: 0,
             replay_request: None,
+            replays_prefix: false,
             live_at: None,
             gap: None,
             is_registered: false,
@@ -278,6 +281,7 @@ impl Clients {
             SubscriptionRequest::Subscribe { start, targets } => {
                 if *start != Start::Now {
                     connection.subscriber.replay_request = Some((*start, now));
+                    connection.subscriber.replays_prefix = targets.iter().any(|each| matches!(each, Target::Prefix(_)));
                 }
                 for (target, _) in leaves {
                     if let Target::Group(group) = target {

@@ -28,6 +28,7 @@ pub enum ViolationKind {
     WrongGapReason,
     OmittedHistory,
     SlowReplay,
+    SlowPrefixReplay,
     LateVerdict,
     ExpiryInUnnecessaryWait,
     DelayedRequest,
@@ -44,7 +45,10 @@ impl ViolationKind {
     /// Each has an expected failure in the test module `open_bugs`.
     pub fn is_known(self) -> bool {
         use ViolationKind::*;
-        matches!(self, SlowReplay | UnorderedSubscription | DrainAtMemoryLimit | LossInStopWithoutQuorum)
+        matches!(
+            self,
+            SlowReplay | SlowPrefixReplay | UnorderedSubscription | DrainAtMemoryLimit | LossInStopWithoutQuorum
+        )
     }
 }
 

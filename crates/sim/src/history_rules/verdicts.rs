@@ -36,6 +36,7 @@ fn check_expiry_time(
     stores: &Stores,
     context: &str,
     (position, requested_at): (u64, Time),
+    replays_prefix: bool,
 ) -> Finding {
     let (ordered_at, reach) = (stores.find_earliest_time(position + 1), stores.measure_reach());
     let (initial_age, replay_time) = (requested_at - ordered_at, cluster.now - requested_at);
@@ -43,7 +44,7 @@ fn check_expiry_time(
     let kind = if cluster.has_fault_since(ordered_at, |_| true) {
         return None;
     } else if initial_age <= reach / 2 && reach >= MIN_REACH {
-        ViolationKind::SlowReplay
+        if replays_prefix { ViolationKind::SlowPrefixReplay } else { ViolationKind::SlowReplay }
     } else if initial_age >= duration * 9 / 8 && replay_time > MAX_VERDICT_DELAY {
         ViolationKind::LateVerdict
     } else {
@@ -104,7 +105,14 @@ pub(super) fn check_gap(
         (HistoryGap::Lost, _) if is_lost => return None,
         (HistoryGap::Expired, Start::After(cursor)) if is_expired => {
             let is_fast = subscriber.is_fast_reader && !subscriber.was_blocked;
-            return check_expiry_time(cluster, stores, &context, (cursor.position, requested_at)).filter(|_| is_fast);
+            return check_expiry_time(
+                cluster,
+                stores,
+                &context,
+                (cursor.position, requested_at),
+                subscriber.replays_prefix,
+            )
+            .filter(|_| is_fast);
         }
         (HistoryGap::Expired, Start::Oldest) if is_delayed && is_wait_required && has_expired_in_wait => return None,
         (HistoryGap::Expired, Start::Oldest) if is_delayed && !is_wait_required => {

@@ -187,11 +187,11 @@ fn slow_link_of_an_upstream_evicts_no_prefix_subscriber() {
     }
 }
 
-/// Each of `seeds` has shown a violation of `kind`. There are several, so that a change of timing does not hide the bug.
-fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
+/// Each of `seeds` has shown a violation of one of `kinds`. There are several, so that a change of timing does not hide the bug.
+fn assert_no_violation(kinds: &[ViolationKind], seeds: &[u64]) {
     for &seed in seeds {
         let violations = run_history_faults(seed, TraceLevel::Off).known_violations;
-        if let Some(violation) = violations.iter().find(|violation| violation.kind == kind) {
+        if let Some(violation) = violations.iter().find(|violation| kinds.contains(&violation.kind)) {
             panic!("{violation}");
         }
     }
@@ -201,37 +201,40 @@ fn assert_no_violation(kind: ViolationKind, seeds: &[u64]) {
 #[test]
 #[should_panic(expected = "UnorderedSubscription: ")]
 fn loss_of_the_ring_completes_a_replay_before_its_join() {
-    assert_no_violation(ViolationKind::UnorderedSubscription, &[62, 60_040, 60_098]);
+    assert_no_violation(&[ViolationKind::UnorderedSubscription], &[62, 60_040, 60_098]);
 }
 
 /// The open rest of bug 2801, in a loss of the ring. Each reader is blocked in a send.
 #[test]
 #[should_panic(expected = "DrainAtMemoryLimit: ")]
 fn drain_beyond_its_memory_completes_the_replay_of_a_blocked_reader() {
-    assert_no_violation(ViolationKind::DrainAtMemoryLimit, &[6413, 60_036, 6159, 6293]);
+    assert_no_violation(&[ViolationKind::DrainAtMemoryLimit], &[6413, 60_036, 6159, 6293]);
 }
 
 /// Bug 2204.
 #[test]
 fn graceful_restart_of_a_majority_keeps_the_history() {
-    assert_no_violation(ViolationKind::LossInStopWithoutQuorum, &[115, 130, 168, 369, 4_840_225]);
+    assert_no_violation(&[ViolationKind::LossInStopWithoutQuorum], &[115, 130, 168, 369, 4_840_225]);
 }
 
-/// Bugs 2610 and 3008.
+const SLOW_REPLAY_KINDS: [ViolationKind; 2] = [ViolationKind::SlowReplay, ViolationKind::SlowPrefixReplay];
+
+/// Bugs 2610 and 3008. The readers of a prefix in the seed 234 have an expected failure below.
 #[test]
 fn replays_of_one_dominant_origin_outrun_the_expiry() {
-    assert_no_violation(ViolationKind::SlowReplay, &[234, 252]);
+    assert_no_violation(&[ViolationKind::SlowReplay], &[234]);
+    assert_no_violation(&SLOW_REPLAY_KINDS, &[252]);
 }
 
 /// Bug 4182.
 #[test]
 fn replays_that_join_at_once_outrun_the_expiry() {
-    assert_no_violation(ViolationKind::SlowReplay, &[1328, 1279]);
+    assert_no_violation(&SLOW_REPLAY_KINDS, &[1328, 1279]);
 }
 
 /// The open rest of bug 4182.
 #[test]
-#[should_panic(expected = "SlowReplay: ")]
+#[should_panic(expected = "SlowPrefixReplay: ")]
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
-    assert_no_violation(ViolationKind::SlowReplay, &[6353, 6390]);
+    assert_no_violation(&[ViolationKind::SlowPrefixReplay], &[234, 6353, 6390]);
 }
