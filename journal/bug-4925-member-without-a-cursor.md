@@ -10,7 +10,7 @@
 
 **Rejected.** A library continues after position 0 of that generation: it would report `expired`, and replay nothing, whenever the history has ever been trimmed.
 
-**Cost.** That connection's requests wait for the search of the oldest position. If the ring is lost meanwhile, the reader gets `slow_reader`, as in [2906](bug-2906-ring-loss-abandons-replay.md).
+**Cost.** That connection's requests wait for the search of the oldest position. If the ring is lost meanwhile, the reader gets `slow_reader`, as in [2906](bug-2906-ring-loss-abandons-replay.md). A loss of history during that wait ends the replay ([5030](bug-5030-loss-before-the-first-page.md)).
 
 **Open.** A stop of its daemon still orders the join without a page, and so do a subscription with repeated leaves, and requests behind it while the daemon's send buffer is nearly full.
 

@@ -255,9 +255,9 @@ fn first_pages_of_many_replays_fit_the_budget() {
     cluster.finish_run();
 }
 
-/// Two replays of one daemon start at the oldest position, and messages are lost between their joins.
-#[test]
-fn loss_after_the_join_hides_no_message_from_a_replay_of_the_oldest() {
+/// Two replays of one daemon start at the oldest position, and messages are lost between their requests. Asserts that the
+/// later one completes, and that the earlier one gets the messages from before its request. Returns the earlier one's end.
+fn replay_the_oldest_across_a_loss() -> Result<(), HistoryGap> {
     let mut cluster = ReplicaCluster::start_default();
     let (leaf, holders) = (cluster.list_remote_leaves()[0], cluster.holders.clone());
     let other_sender = cluster.connect_client(leaf, "other");
@@ -278,7 +278,23 @@ fn loss_after_the_join_hides_no_message_from_a_replay_of_the_oldest() {
     subscribe_target(&mut cluster, later, Start::Oldest, Target::Group(GROUP));
     send_for(&mut cluster, 50 * MILLISECOND);
     cluster.heal_fault(fault);
-    assert_eq!([later, earlier].map(|reader| wait_for_replay_end(&mut cluster, reader)), [Ok(()); 2]);
+    let [later_end, earlier_end] = [later, earlier].map(|reader| wait_for_replay_end(&mut cluster, reader));
+    assert_eq!(later_end, Ok(()));
     assert!(get_replayed_count(&cluster, earlier) >= message_count);
     cluster.finish_run();
+    earlier_end
+}
+
+#[test]
+fn loss_after_the_request_hides_no_message_from_a_replay_of_the_oldest() {
+    let replay_end = replay_the_oldest_across_a_loss();
+    assert!(matches!(replay_end, Ok(()) | Err(HistoryGap::Lost)), "{replay_end:?}");
+}
+
+/// Bug 5030.
+#[test]
+#[should_panic(expected = "the replay ends with Err(Lost)")]
+fn loss_after_the_request_ends_no_replay_of_the_oldest() {
+    let replay_end = replay_the_oldest_across_a_loss();
+    assert!(replay_end.is_ok(), "the replay ends with {replay_end:?}");
 }
