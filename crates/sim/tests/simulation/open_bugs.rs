@@ -238,3 +238,10 @@ fn replays_that_join_at_once_outrun_the_expiry() {
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
     assert_no_violation(&[ViolationKind::SlowPrefixReplay], &[234, 6353, 6390]);
 }
+
+/// Bug 5031.
+#[test]
+#[should_panic(expected = "EvictedFastReader: ")]
+fn fast_reader_catches_up_with_the_events_behind_its_replay() {
+    run_history_faults(241, TraceLevel::Off);
+}
