@@ -9,6 +9,6 @@
 
 **Cause.** Not traced. Both runs have 48 groups, so some filters are large. A replay had to carry all new messages until it was nearly current, so any rate below that of its groups ended in a gap.
 
-**Fix.** A SUBSCRIBE of groups is [ordered at once](replay-handover.md), so the replay has a fixed end. Both seeds pass since then. A replay of a prefix, or one above its share of a full pool, still needs a history that is faster than its targets. The seed 6353 shows that for a prefix, while 19 readers resume together. The seed 234 has shown it since the fixes around [4925](bug-4925-member-without-a-cursor.md), with 14 readers. The simulator calls it `SlowPrefixReplay`.
+**Fix.** A SUBSCRIBE of groups is [ordered at once](replay-handover.md), so the replay has a fixed end. Both seeds pass since then. A replay of a prefix, or one above its share of a full pool, still needs a history that is faster than its targets. The seed 6353 shows that for a prefix, while 19 readers resume together. The seed 234 has shown it since the fix of [4925](bug-4925-member-without-a-cursor.md), with 14 readers. That fix only delays another client's join. Without it, the replay completes after 12.3 s, in a history of 10 s. The simulator calls it `SlowPrefixReplay`.
 
 **Test.** `open_bugs::replays_that_join_at_once_outrun_the_expiry`. `every_replay_within_the_capacity_of_its_holders_outruns_the_expiry` is the expected failure of the rest.

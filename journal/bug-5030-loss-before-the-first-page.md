@@ -2,7 +2,7 @@
 
 **Found by** a simulation of the project, which passed before the fix of [4925](bug-4925-member-without-a-cursor.md).
 
-**Symptom.** A replay from the oldest position gets no page, because the history is unreachable. Meanwhile all holders of a new message crash. The reader gets the messages from before its request, and then `lost`. It used to complete.
+**Symptom.** A replay from the oldest position gets no page, because the history is unreachable. Meanwhile all holders of a new message crash, which can be of another group. The reader gets the 11 messages from before its request, and then `lost`, so it also lacks 24 intact ones from before the lost one. It completes without the wait for the first page.
 
 **Cause.** The reader joined at once, and its daemon held the new events for it. Its join now waits for the first page, so the replay must also read what was ordered during that wait.
 

@@ -236,7 +236,7 @@ fn replays_that_join_at_once_outrun_the_expiry() {
 #[test]
 #[should_panic(expected = "SlowPrefixReplay: ")]
 fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
-    assert_no_violation(&[ViolationKind::SlowPrefixReplay], &[234, 6353, 6390]);
+    assert_no_violation(&[ViolationKind::SlowPrefixReplay], &[6353, 234, 6390]);
 }
 
 /// Bug 5031.
