@@ -6,6 +6,6 @@
 
 **Cause.** A process of this release without a version file counted as one that had never been in a cluster.
 
-**Fix.** If it has left a generation file, the version is the lowest.
+**Fix.** If it has left a generation file, the version is the lowest. The cost is [5041](bug-5041-unstored-version-falls.md).
 
 **Test.** `failed_write_of_the_version_does_not_raise_it`. Only the tester's script was seen to fail without the fix.

@@ -207,6 +207,19 @@ fn failed_write_of_the_version_does_not_raise_it() {
     assert_eq!(restart_cluster_at_version_8(std::fs::remove_file), 8);
 }
 
+/// Bug 5041, which is open.
+#[test]
+#[should_panic(expected = "the restart has lowered protocol_version")]
+fn failed_write_of_the_version_does_not_lower_it() {
+    let mut cluster = TestCluster::start(1, &[]);
+    cluster.run_command(0, &["wait"], b"");
+    cluster.stop_daemon(0);
+    std::fs::remove_file(get_version_path(&cluster, 0)).unwrap();
+    cluster.restart_daemon(0).unwrap();
+    cluster.run_command(0, &["wait"], b"");
+    assert_eq!(cluster.query_metrics(0).protocol_version, 9, "the restart has lowered protocol_version");
+}
+
 /// Bug 4953.
 #[test]
 fn daemon_without_hosts_stores_no_version() {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Environment;
-use super::expiry::{find_proven_position, select_position};
+use super::expiry::find_proven_position;
 use super::outbox::Outbox;
 use crate::Time;
 use crate::format::messages::history::{HistoryMessage, Inventory};
@@ -185,14 +185,6 @@ impl Directory {
     /// Likewise for [`Self::find_discarded_position`].
     pub fn find_proven_discarded_position(&self, context: &Context) -> u64 {
         self.find_discarded_position().min(self.find_proven_limit_position(context))
-    }
-
-    /// Likewise without the evictions, if the sources state their limits. A silent holder with less traffic can still have
-    /// an evicted message.
-    pub fn find_aged_position(&self, context: &Context) -> u64 {
-        let limits = self.iterate_inventories().filter_map(|each| Some(each.details.expiry?.age_ms));
-        let max_position = if limits.clone().next().is_some() { select_position(limits) } else { u64::MAX };
-        self.find_proven_discarded_position(context).min(max_position.max(context.config.initial_counter))
     }
 
     pub fn find_expired_position(&self) -> u64 {

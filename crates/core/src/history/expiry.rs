@@ -7,7 +7,7 @@
 use crate::format::messages::history::{Expiry, Limit};
 
 /// Returns the highest position among the `limits` with the highest value.
-pub(super) fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
+fn select_position(limits: impl Iterator<Item = Limit>) -> u64 {
     limits.map(|limit| (limit.value, limit.position)).max().map_or(0, |(_, position)| position)
 }
 

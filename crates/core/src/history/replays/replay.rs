@@ -207,7 +207,7 @@ impl Replay {
             [Timeouts::HISTORY_SURVEY_INTERVAL, Timeouts::HISTORY_LOSS_WAIT].map(|each| context.get_duration(each));
         let is_final = match self.span.after < directory.find_discarded_position() && !self.is_from_oldest {
             true => {
-                let is_proven = self.span.after < directory.find_aged_position(context);
+                let is_proven = self.span.after < directory.find_proven_discarded_position(context);
                 failure.is_confirmed(directory, interval) || (is_proven && failure.has_lasted(directory, loss_wait))
             }
             false => failure.is_confirmed(directory, loss_wait),
