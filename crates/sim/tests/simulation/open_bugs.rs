@@ -245,3 +245,10 @@ fn every_replay_within_the_capacity_of_its_holders_outruns_the_expiry() {
 fn fast_reader_catches_up_with_the_events_behind_its_replay() {
     run_history_faults(241, TraceLevel::Off);
 }
+
+/// Bug 5032.
+#[test]
+#[should_panic(expected = "OmittedHistory: ")]
+fn replay_of_the_oldest_omits_nothing_in_a_loss_of_the_ring() {
+    run_history_faults(9_300_089, TraceLevel::Off);
+}
